@@ -109,6 +109,30 @@ pub(crate) const WORKERS_PER_PINGER: u32 = 25;
 /// An echo process that is silent for this long has lost its machine.
 pub(crate) const CONTROL_TIMEOUT: Duration = Duration::from_secs(10);
 
+// Where the time goes.
+
+/// How often each machine's counters are read.
+pub(crate) const MACHINE_SAMPLE_EVERY: Duration = Duration::from_secs(1);
+/// An event has held a task up if one of its reads takes this long. It is the limit for a failover's pause.
+pub(crate) const PAUSE: Duration = Duration::from_millis(100);
+/// The last task of a phase is said to have had more work if it had this many times the mean.
+pub(crate) const MORE_WORK: f64 = 1.5;
+
+// The least that a payment can cost. The times are of an AMD EPYC core: see journal/where-the-time-goes.md.
+
+/// In the worker: its part of a tick's messages, and the job itself.
+pub(crate) const LEAST_WORKER_US: f64 = 5.8;
+/// In the nodes, for its requests and segments.
+pub(crate) const LEAST_MESSAGES_US: f64 = 5.0;
+/// In the nodes, for one read of the disk.
+pub(crate) const LEAST_DISK_READ_US: f64 = 4.0;
+/// In the nodes, for each byte that they write.
+pub(crate) const LEAST_WRITTEN_BYTE_US: f64 = 0.0015;
+/// Its id and its event, compressed.
+pub(crate) const STORED_PAYMENT_BYTES: f64 = 165.0;
+/// A compressed profile. One that the worker keeps need not be written for each payment.
+pub(crate) const STORED_PROFILE_BYTES: f64 = 204.0;
+
 // The checker.
 
 /// How often a task's log is read and trimmed.

@@ -14,10 +14,14 @@ use tidemark_harness::{Cluster, Process, ProcessSpec};
 
 use crate::constants::{CONTROL_TIMEOUT, WORKERS_PER_PINGER};
 use crate::latencies::Latencies;
-use crate::sampler;
+use crate::machines::Counters;
 use crate::schedule::Ticker;
+use crate::{sampler, transport};
 
-/// Sends back all that each connection sends, on a thread of its own. Ends only with an error.
+/// An echo process answers this byte with its machine's [`Counters`].
+pub(crate) const ASK_FOR_COUNTERS: u8 = 1;
+
+/// Sends back each ping of each connection, on a thread of its own. Ends only with an error.
 pub fn echo(listener: &TcpListener) -> io::Result<()> {
     loop {
         let (stream, _) = listener.accept()?;
@@ -25,17 +29,22 @@ pub fn echo(listener: &TcpListener) -> io::Result<()> {
             stream.set_nodelay(true)?;
             let mut byte = [0];
             while (&stream).read(&mut byte)? > 0 {
-                (&stream).write_all(&byte)?;
+                match byte {
+                    [ASK_FOR_COUNTERS] => {
+                        (&stream).write_all(&transport::frame(&Counters::read())?)?
+                    }
+                    _ => (&stream).write_all(&byte)?,
+                }
             }
-            io::Result::Ok(())
+            anyhow::Ok(())
         });
     }
 }
 
-/// Starts an echo process on this machine.
-pub(crate) async fn start_echo(cluster: &Cluster) -> Result<Process> {
-    Process::start(ProcessSpec { server: true, ..cluster.spec.process("echo", ["bench-echo"]) })
-        .await
+/// Starts an echo process on this machine, on the nodes' `cores` if they have their own.
+pub(crate) async fn start_echo(cluster: &Cluster, cores: &[usize]) -> Result<Process> {
+    let echo = cluster.spec.process("echo", ["bench-echo"]);
+    Process::start(ProcessSpec { server: true, cores: cores.into(), ..echo }).await
 }
 
 /// The echo process that a worker pings, if any. Each has a pinger, while there are workers enough.

@@ -21,12 +21,13 @@ use crate::deployment::{Deployment, Launch, set_storage_faults};
 use crate::event::{Action, Event};
 use crate::fault_injector::FaultInjector;
 use crate::message::{Command, RunConfig};
+use crate::phase::Phase;
 use crate::placement_watcher::PlacementWatcher;
 use crate::progress::{Progress, ProgressSink};
 use crate::report::{Outcome, Report};
 use crate::sampler::Sampler;
 use crate::task_work::TaskWork;
-use crate::timeline::{EventSpan, Second, Timeline};
+use crate::timeline::{Second, Timeline};
 use crate::worker_pool::WorkerPool;
 use crate::{Scenario, machine_memory, stores};
 
@@ -93,6 +94,8 @@ struct Run<'a> {
     checks: Checks,
     faults: FaultInjector<'a>,
     second_jobs: JoinSet<Result<()>>,
+    /// One ends if its machine is lost, as a scenario may have it.
+    _machine_watches: JoinSet<Result<()>>,
     /// Where the tasks were, before a zone was to be killed.
     routes_before_loss: Vec<Route>,
     timeline: Timeline,
@@ -152,9 +155,11 @@ impl<'a> Run<'a> {
         let busy = vec![TaskWork::default(); scenario.workload.busy_tasks() as usize];
         let timeline = Timeline { seconds, warm_up_s, tasks: busy, ..Timeline::default() };
         let preload = Duration::ZERO;
+        let watch = |echo: &String| timeline.machines.clone().watch_echo(echo.clone());
         Ok(Self {
             faults: FaultInjector::new(scenario, client.clone(), tasks[0].clone(), on_progress),
             second_jobs: JoinSet::new(),
+            _machine_watches: deployment.echoes.iter().map(watch).collect(),
             scenario,
             deployment,
             on_progress,
@@ -171,8 +176,8 @@ impl<'a> Run<'a> {
     }
 
     async fn preload(&mut self) -> Result<()> {
-        let began = Instant::now();
-        let (mut bytes, mut progressed) = (0, began);
+        let mut phase = Phase::begin("loading the state");
+        let (mut bytes, mut progressed) = (0, phase.began);
         while self.pool.ready_tasks() < self.tasks.len() {
             self.handle_messages(Instant::now() + POLL).await?;
             let followed_bytes = self.checks.so_far().followed_bytes;
@@ -181,9 +186,11 @@ impl<'a> Run<'a> {
             }
             ensure!(progressed.elapsed() < STUCK, "the preload is stuck");
             let (ready, logged) = (self.pool.ready_tasks(), ByteSize(bytes).display().si());
+            phase.reach(ready, self.pool.last_ready);
             self.status(format!("{logged} logged, {ready} of {} tasks ready", self.tasks.len()));
         }
-        self.preload = began.elapsed();
+        self.preload = phase.began.elapsed();
+        self.timeline.phases.push(phase);
         Ok(())
     }
 
@@ -230,6 +237,7 @@ impl<'a> Run<'a> {
         }
         let mut sample = self.sampler.read(self.deployment).await;
         let origin = Instant::now();
+        self.timeline.origin = Some(origin);
         self.pool.start_load().await?;
         let warm_up = Duration::from_secs(self.timeline.warm_up_s as u64);
         let mut idle_before = None;
@@ -277,8 +285,7 @@ impl<'a> Run<'a> {
 
     async fn carry_out(&mut self, event: &Event, origin: Instant) -> Result<()> {
         (self.on_progress)(Progress::Step(event.say.clone()));
-        let (began, say) = (origin.elapsed(), event.say.clone());
-        self.timeline.events.push(EventSpan { began, ended: None, action: event.action, say });
+        self.timeline.begin_event(origin.elapsed(), event);
         match event.action {
             Action::MoveTasks { share } => self.pool.move_tasks(share).await,
             Action::PauseWorkers { share, duration } => {
@@ -384,13 +391,20 @@ impl<'a> Run<'a> {
     }
 
     async fn check_state(&mut self, positions: Vec<u64>) -> Result<()> {
+        let mut phase = Phase::begin("checking every row");
         self.checks.finish(positions).await;
-        while !self.checks.are_over()? {
-            let Checked { scanned_bytes, tasks, .. } = self.checks.so_far();
+        loop {
+            let is_over = self.checks.are_over()?;
+            let Checked { scanned_bytes, tasks, last_task, .. } = self.checks.so_far();
+            phase.reach(tasks as usize, last_task.map(|task| (task, TaskWork::default())));
+            if is_over {
+                break;
+            }
             let scanned = ByteSize(scanned_bytes).display().si();
             self.status(format!("{scanned} scanned, {tasks} of {} tasks done", self.tasks.len()));
             self.handle_messages(Instant::now() + POLL).await?;
         }
+        self.timeline.phases.extend(self.deployment.scans.then_some(phase));
         Ok(())
     }
 

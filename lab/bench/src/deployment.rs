@@ -242,7 +242,7 @@ impl Processes {
             Process::start(ProcessSpec { cores: worker_cores.clone(), ..worker })
         });
         let workers = try_join_all(workers).await?;
-        let echo = control::start_echo(&cluster).await?;
+        let echo = control::start_echo(&cluster, &node_cores).await?;
         Ok(Self {
             cluster,
             workers,

@@ -11,7 +11,9 @@ use tidemark_protocol::wire::Route;
 use tidemark_protocol::{Invalid, TaskId};
 
 use crate::checker::Checked;
+use crate::machines::Counters;
 use crate::scenario::Workers;
+use crate::task_work::TaskWork;
 use crate::timeline::Work;
 use crate::zones::ZoneCount;
 
@@ -130,6 +132,8 @@ pub(crate) enum Command {
     },
     /// Freeze for this long, with each task's last commit confirmed and its segments unsent.
     Pause(Duration),
+    /// Go on sending this machine's counters. One worker on each is told so.
+    WatchMachine,
     /// Take no more input, and commit.
     Finish,
     Exit,
@@ -139,8 +143,8 @@ pub(crate) enum Command {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum WorkerMessage {
-    /// The task is preloaded, and waits for the load.
-    Ready { task: u32, position: u64 },
+    /// The task is preloaded, and waits for the load. `loading` has what the preload waited for.
+    Ready { task: u32, position: u64, loading: TaskWork },
     /// The task is open here, so every earlier owner is stale.
     Opened(u32),
     /// The task has made its first commit here.
@@ -153,6 +157,8 @@ pub(crate) enum WorkerMessage {
     ReadDigests(Vec<(u32, ReadDigest)>),
     /// What was done in one second of the load.
     Second { index: usize, work: Box<Work> },
+    /// Its machine's, now.
+    Machine(Counters),
     /// The worker is about to freeze.
     Paused,
     /// It has woken, and all its tasks have been fenced. Nodes refused this many of its segments,

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use crate::constants::STATUS_TIMEOUT;
 use crate::deployment::Deployment;
-use crate::steal_time::CpuTicks;
+use crate::machines::CpuTicks;
 use crate::timeline::{Metrics, Sample};
 
 pub(crate) struct Sampler {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidemark_client::{Wait, Waits};
 
-use crate::constants::LATE_READ;
+use crate::constants::{LATE_READ, PAUSE};
 
 /// What one task did in some time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -18,6 +18,8 @@ pub(crate) struct TaskWork {
     pub longest_read: Duration,
     /// When the first payment without an answer is due, from the start of the load.
     pub next_due: Duration,
+    /// When it last got an answer that had paused it.
+    pub paused_until: Duration,
     /// The time until late reads were answered, each from when it was due or the read before was answered.
     pub behind: Duration,
     /// What the client waited for in that time. The rest is the worker's own: its tick, its other tasks, its core.
@@ -37,6 +39,7 @@ impl TaskWork {
         self.late_reads += other.late_reads;
         self.longest_read = self.longest_read.max(other.longest_read);
         self.next_due = self.next_due.max(other.next_due);
+        self.paused_until = self.paused_until.max(other.paused_until);
         self.behind += other.behind;
         self.waits += other.waits;
     }
@@ -84,11 +87,9 @@ impl LagWatch {
             return TaskWork::default();
         }
         let behind = now - due.max(before.last_answer);
-        TaskWork {
-            behind,
-            waits: waits.since(&before.waits).at_most(behind),
-            ..TaskWork::default()
-        }
+        let waits = waits.since(&before.waits).at_most(behind);
+        let paused_until = if now < due + PAUSE { Duration::ZERO } else { now };
+        TaskWork { behind, waits, paused_until, ..TaskWork::default() }
     }
 }
 

@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_s3::Counts;
+use tokio::time::Instant;
 
 use crate::control::Pings;
-use crate::event::Action;
+use crate::event::{Action, Event};
 use crate::latencies::Latencies;
+use crate::machines::{CpuTicks, Machines};
+use crate::phase::Phase;
 use crate::slow_reads::LateReads;
-use crate::steal_time::CpuTicks;
 use crate::task_work::TaskWork;
 
 /// Counters and gauges by name, over several processes.
@@ -159,6 +161,8 @@ pub(crate) struct EventSpan {
     pub action: Action,
     /// What the user was told.
     pub say: String,
+    /// What each task did from the second of this event until that of the next.
+    pub tasks: Vec<TaskWork>,
 }
 
 /// The whole load, warm-up included.
@@ -177,6 +181,11 @@ pub(crate) struct Timeline {
     pub reopens: u64,
     /// What the nodes asked of object storage for idle tasks, after the warm-up.
     pub idle_storage_requests: Option<u64>,
+    /// When the warm-up started.
+    pub origin: Option<Instant>,
+    /// Those before the load, and after it.
+    pub phases: Vec<Phase>,
+    pub machines: Machines,
 }
 
 impl Timeline {
@@ -184,10 +193,18 @@ impl Timeline {
     pub fn add_worker(&mut self, index: usize, work: &Work) {
         let Some(second) = self.seconds.get_mut(index) else { return };
         second.add_worker(work);
+        let mut event = self.events.iter_mut().rfind(|it| it.began.as_secs() <= index as u64);
         for (&task, work) in &work.tasks {
+            event.iter_mut().for_each(|event| event.tasks[task as usize].add(work));
             let unmeasured = TaskWork { next_due: work.next_due, ..TaskWork::default() };
             self.tasks[task as usize].add(if index < self.warm_up_s { &unmeasured } else { work });
         }
+    }
+
+    pub fn begin_event(&mut self, began: Duration, event: &Event) {
+        let so_far = |task: &TaskWork| TaskWork { next_due: task.next_due, ..TaskWork::default() };
+        let (say, tasks) = (event.say.clone(), self.tasks.iter().map(so_far).collect());
+        self.events.push(EventSpan { began, ended: None, action: event.action, say, tasks });
     }
 
     /// From the start of the warm-up.

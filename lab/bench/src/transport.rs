@@ -42,10 +42,14 @@ pub(crate) async fn send<T: Serialize>(
     to: &mut (impl AsyncWrite + Unpin),
     message: &T,
 ) -> Result<()> {
+    Ok(to.write_all(&frame(message)?).await?)
+}
+
+pub(crate) fn frame<T: Serialize>(message: &T) -> Result<Vec<u8>> {
     let mut frame = postcard::to_extend(message, vec![0; 4])?;
     let len = u32::try_from(frame.len() - 4)?;
     frame[..4].copy_from_slice(&len.to_be_bytes());
-    Ok(to.write_all(&frame).await?)
+    Ok(frame)
 }
 
 pub(crate) async fn receive<T: DeserializeOwned>(from: &mut (impl AsyncRead + Unpin)) -> Result<T> {

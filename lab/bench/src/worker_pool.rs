@@ -13,6 +13,7 @@ use crate::checker::ReadChecker;
 use crate::constants::{MAX_TASKS_TO_PRINT_MOVES, MESSAGE_QUEUE};
 use crate::message::{Command, RunConfig, WorkerMessage};
 use crate::progress::{Progress, ProgressSink};
+use crate::task_work::TaskWork;
 use crate::timeline::Timeline;
 use crate::transport::{self, Inbox, Outbox};
 
@@ -23,6 +24,8 @@ pub(crate) struct WorkerPool<'a> {
     message: mpsc::Receiver<Received>,
     sender: mpsc::Sender<Received>,
     reads: ReadChecker,
+    /// The last task to end its preload so far, with what it waited for.
+    pub last_ready: Option<(u32, TaskWork)>,
     listeners: JoinSet<()>,
     on_progress: ProgressSink<'a>,
 }
@@ -63,9 +66,18 @@ impl<'a> WorkerPool<'a> {
     ) -> Result<Self> {
         let (sender, message) = mpsc::channel(MESSAGE_QUEUE);
         let first_workers = run_config.first_workers();
-        let (handles, tasks, listeners) = Default::default();
-        let mut pool =
-            Self { run_config, handles, tasks, sender, message, reads, listeners, on_progress };
+        let (handles, tasks, last_ready, listeners) = Default::default();
+        let mut pool = Self {
+            run_config,
+            handles,
+            tasks,
+            sender,
+            message,
+            reads,
+            last_ready,
+            listeners,
+            on_progress,
+        };
         pool.add_workers(workers, None).await?;
         for (task, worker) in (0..).zip(first_workers) {
             pool.handles[worker].commands.send(&Command::Take(task)).await?;
@@ -207,7 +219,8 @@ impl<'a> WorkerPool<'a> {
         let Received { worker, message, at } = received;
         let owns = |task: u32| self.tasks[task as usize].worker == worker;
         match message {
-            WorkerMessage::Ready { task, position } => {
+            WorkerMessage::Ready { task, position, loading } => {
+                self.last_ready = Some((task, loading));
                 self.tasks[task as usize].first_position = Some(position);
             }
             WorkerMessage::Opened(task) if owns(task) => {
@@ -235,6 +248,11 @@ impl<'a> WorkerPool<'a> {
                 self.tasks[task as usize].final_position = Some(position);
             }
             WorkerMessage::Second { index, work } => timeline.add_worker(index, &work),
+            WorkerMessage::Machine(counters) => {
+                if timeline.machines.add_workers_sample(at, counters) {
+                    self.handles[worker].commands.send(&Command::WatchMachine).await?;
+                }
+            }
             WorkerMessage::Paused => {
                 for task in 0..self.tasks.len() {
                     if self.tasks[task].worker == worker {

@@ -85,6 +85,13 @@ impl Ended {
         serde_json::from_str::<Value>(&self.file("report.json")).unwrap()[field].as_f64()
     }
 
+    /// One column of a table of where the time went.
+    fn column(&self, table: &str, column: &str) -> Vec<Value> {
+        let report: Value = serde_json::from_str(&self.file("report.json")).unwrap();
+        let rows = report["where_the_time_went"][table].as_array().unwrap();
+        rows.iter().map(|row| row[column].clone()).collect()
+    }
+
     fn counts<const N: usize>(&self, fields: [&str; N]) -> [u64; N] {
         let report: Value = serde_json::from_str(&self.file("report.json")).unwrap();
         fields.map(|field| report[field].as_u64().unwrap_or_else(|| panic!("no {field}")))
@@ -107,6 +114,11 @@ async fn a_run_checks_everything_and_a_missed_target_is_no_error() {
         assert!(ended.number(field) > Some(0.0), "{field}");
     }
     assert!(ended.number("disk_reads_per_payment").and(ended.number("light_late_share")).is_some());
+    assert!(ended.output.contains("| why the last was last |"));
+    assert_eq!(ended.column("limits", "figure").len(), 6);
+    assert_eq!(ended.column("phases", "tasks"), [4, 4]);
+    #[cfg(target_os = "linux")]
+    assert!(ended.column("machines", "runs").contains(&"nodes and workers".into()));
     assert_eq!(ended.file("report.html").matches("<g ").count(), 7);
 }
 
@@ -184,6 +196,8 @@ async fn moves_a_stale_owner_and_a_dead_node_cost_no_answer() {
     assert_eq!(ended.counts(["wrong_answers", "lost_updates", "stale_applied"]), [0; 3]);
     let [moves, stale_tried] = ended.counts(["moves", "stale_tried"]);
     assert!(moves == 2 && stale_tried > 0);
+    let phases = ["loading the state", "A worker freezes", "A node dies", "checking every row"];
+    assert_eq!(ended.column("phases", "name"), phases);
 }
 
 #[tokio::test]

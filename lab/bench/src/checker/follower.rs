@@ -95,7 +95,8 @@ impl Follower {
         if log.wrong + log.lost + state.wrong + state.lost > 0 {
             tracing::error!("{} is wrong. In the log: {log:?}. In the state: {state:?}", self.task);
         }
-        *self.tally.lock() += Checked { log, state, tasks: 1, ..Checked::default() };
+        let last_task = Some(self.task.index);
+        *self.tally.lock() += Checked { log, state, tasks: 1, last_task, ..Checked::default() };
         Ok(())
     }
 

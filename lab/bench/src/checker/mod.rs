@@ -30,6 +30,8 @@ pub(crate) struct Checked {
     pub reads: ReadCounts,
     /// Those whose checks have ended. `log` and `state` cover only these.
     pub tasks: u64,
+    /// The latest of those.
+    pub last_task: Option<u32>,
     pub log: Findings,
     pub state: Findings,
     pub followed_bytes: u64,
@@ -47,11 +49,12 @@ pub(crate) struct ReadCounts {
 
 impl AddAssign for Checked {
     fn add_assign(&mut self, other: Self) {
-        let Self { reads, tasks, log, state, followed_bytes, scanned_bytes } = other;
+        let Self { reads, tasks, last_task, log, state, followed_bytes, scanned_bytes } = other;
         self.reads.checked += reads.checked;
         self.reads.unchecked += reads.unchecked;
         self.reads.wrong += reads.wrong;
         self.tasks += tasks;
+        self.last_task = last_task.or(self.last_task);
         self.log += log;
         self.state += state;
         self.followed_bytes += followed_bytes;

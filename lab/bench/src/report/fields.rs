@@ -371,12 +371,16 @@ pub(super) fn gets(counts: &Counts) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::steal_time::CpuTicks;
+    use crate::machines::CpuTicks;
 
     #[test]
     fn steal_time_is_given_for_the_run_and_for_its_worst_seconds() {
         let sample = |second: u64| Sample {
-            cpu_ticks: CpuTicks { all: 100 * second, stolen: if second > 10 { 57 } else { 7 } },
+            cpu_ticks: CpuTicks {
+                all: 100 * second,
+                stolen: if second > 10 { 57 } else { 7 },
+                ..CpuTicks::default()
+            },
             ..Sample::default()
         };
         let second = |at| Second { start: sample(at), end: sample(at + 1), ..Second::default() };

@@ -10,6 +10,7 @@ mod recovery;
 mod summary;
 mod tasks;
 mod time_series;
+mod time_table;
 
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ pub use self::baseline::Baseline;
 use self::fields::Fields;
 pub(crate) use self::peer_rounds::Round;
 use self::time_series::Point;
+use self::time_table::TimeTable;
 use crate::Scenario;
 use crate::checker::Checked;
 use crate::deployment::Deployment;
@@ -45,6 +47,7 @@ pub struct Report {
     events: Vec<EventSpan>,
     /// After a comparison, both sides' figures as a table.
     rounds: String,
+    time_table: TimeTable,
 }
 
 struct Judgement {
@@ -64,7 +67,9 @@ impl Judgement {
 
 impl Report {
     pub(crate) fn new(outcome: &Outcome<'_>) -> Self {
-        let fields = Fields::measure(outcome);
+        let mut fields = Fields::measure(outcome);
+        let time_table = TimeTable::new(outcome, &fields);
+        fields.set("where_the_time_went", serde_json::json!(time_table));
         let judgement = |(field, &target): (&String, _)| Judgement {
             field: field.clone(),
             target,
@@ -77,6 +82,7 @@ impl Report {
             points: outcome.timeline.seconds.iter().enumerate().map(Point::new).collect(),
             events: outcome.timeline.events.clone(),
             rounds: String::new(),
+            time_table,
         };
         report.judge();
         report
@@ -104,7 +110,7 @@ impl Report {
         faults.iter().all(|name| self.fields.number(name).unwrap_or(0.0) == 0.0)
     }
 
-    /// One flat object.
+    /// One object.
     pub fn json(&self) -> String {
         format!("{:#}\n", self.fields.to_value())
     }

@@ -114,6 +114,7 @@ mod tests {
             second
         };
         let span = |&(began, ended, action): &(u64, Option<u64>, Action)| EventSpan {
+            tasks: Vec::new(),
             began: Duration::from_secs(began),
             ended: ended.map(Duration::from_secs),
             action,

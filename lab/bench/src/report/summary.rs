@@ -131,7 +131,7 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}\n{}{}", self.title(), self.brief(), self.lines(DETAIL))?;
         f.write_str(&tasks::text(&self.fields))?;
-        f.write_str(&self.rounds)?;
+        write!(f, "{}{}", self.time_table, self.rounds)?;
         if !self.judgements.is_empty() {
             writeln!(f, "targets")?;
         }

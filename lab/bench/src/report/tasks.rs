@@ -45,7 +45,10 @@ pub(super) fn text(fields: &Fields) -> String {
         let [offered, read, worst, last] =
             ["offered_per_s", "read_per_s", "worst_lag_s", "last_lag_s"]
                 .map(|name| significant(task[name].as_f64().unwrap_or_default()));
-        let (name, causes) = (format!("task {}", task["task"]), causes(&task["waited_for"]));
+        let shares = task["waited_for"].as_object().into_iter().flatten();
+        let causes =
+            in_words(shares.filter_map(|(cause, share)| Some((&**cause, share.as_f64()?))));
+        let name = format!("task {}", task["task"]);
         format!(
             "  {name:<10} up to {worst} s behind, {last} at the end; read {read} of {offered} payments/s; waited for {causes}\n"
         )
@@ -56,12 +59,10 @@ pub(super) fn text(fields: &Fields) -> String {
 }
 
 /// As in "disk 80%, own worker 20%".
-fn causes(shares: &Value) -> String {
-    let percent = |share: &Value| (share.as_f64().unwrap_or_default() * 100.0).round() as u32;
-    let shares = shares.as_object().into_iter().flatten();
-    let mut shares = Vec::from_iter(shares.map(|(cause, share)| (cause, percent(share))));
-    shares.retain(|&(_, percent)| percent > 0);
-    shares.sort_by_key(|&(_, percent)| Reverse(percent));
-    let part = |(cause, percent): (&String, _)| format!("{} {percent}%", cause.replace('_', " "));
-    shares.into_iter().map(part).collect::<Vec<_>>().join(", ")
+pub(super) fn in_words<'a>(causes: impl IntoIterator<Item = (&'a str, f64)>) -> String {
+    let percent = |(cause, share): (_, f64)| (cause, (share * 100.0).round() as u32);
+    let mut causes = Vec::from_iter(causes.into_iter().map(percent).filter(|it| it.1 > 0));
+    causes.sort_by_key(|&(_, percent)| Reverse(percent));
+    let part = |(cause, percent): (&str, _)| format!("{} {percent}%", cause.replace('_', " "));
+    causes.into_iter().map(part).collect::<Vec<_>>().join(", ")
 }

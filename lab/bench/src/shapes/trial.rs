@@ -23,7 +23,7 @@ use crate::constants::{
 };
 use crate::deployment::{Folders, shut_down};
 use crate::latencies::Latencies;
-use crate::steal_time::CpuTicks;
+use crate::machines::CpuTicks;
 use crate::timeline::Metrics;
 use crate::{Local, control, transport};
 
@@ -135,7 +135,7 @@ impl Trial<'_> {
             });
             cluster.nodes = try_join_all(nodes).await?;
         }
-        let echo = control::start_echo(&cluster).await?;
+        let echo = control::start_echo(&cluster, &[]).await?;
         let configs = self.worker_configs(&cluster, &echo, folders.caches());
         let workers = try_join_all(configs.iter().map(|config| {
             let name = format!("{}-{}", config.job, config.worker);

@@ -30,7 +30,9 @@ use self::ticks::Ticks;
 use self::tidemark_state::TidemarkState;
 use crate::constants::{FENCED_TASK_LINGER, IDLE_FLUSHES};
 use crate::control::{self, EchoConnection};
+use crate::machines::Counters;
 use crate::message::{Command, Role, WorkerMessage};
+use crate::task_work::TaskWork;
 use crate::timeline::Metrics;
 use crate::transport::{self, Inbox};
 use crate::{sampler, stores};
@@ -102,6 +104,7 @@ struct Worker {
 impl Worker {
     async fn run_commands(self: Rc<Self>, mut commands: Inbox<Command>) -> Result<()> {
         let mut tasks = Tasks::new();
+        self.shared.send(WorkerMessage::Machine(Counters::read())).await;
         loop {
             match commands.receive().await? {
                 Command::Configure(_) => bail!("a second configuration came"),
@@ -113,6 +116,7 @@ impl Worker {
                 Command::Release(task) => drop(tasks.remove(&task).inspect(JoinHandle::abort)),
                 Command::Start { ago, positions } => self.shared.start(ago, positions),
                 Command::Pause(duration) => self.pause(std::mem::take(&mut tasks), duration).await,
+                Command::WatchMachine => drop(spawn_local(self.shared.clone().report_machine())),
                 Command::Finish => self.shared.finishing.set(true),
                 Command::Exit => return Ok(()),
                 Command::Die => kill_process(getpid(), Signal::KILL)?,
@@ -156,6 +160,7 @@ impl Worker {
         let specs = stores::specs(run_config.workload.retention);
         let is_idle = run_config.is_idle(task);
         let client = if is_idle { &self.idle_client } else { &self.client };
+        let began = Instant::now();
         let opened = client.open(id, self.log.clone(), &specs).await?;
         self.shared.send(WorkerMessage::Opened(task)).await;
         let mut position = opened.position().unwrap_or(0);
@@ -174,7 +179,9 @@ impl Worker {
             position = input.window();
         }
         if !self.shared.has_started() {
-            self.shared.send(WorkerMessage::Ready { task, position }).await;
+            let (behind, waits) = (began.elapsed(), state.0.waits());
+            let loading = TaskWork { behind, waits: waits.at_most(behind), ..TaskWork::default() };
+            self.shared.send(WorkerMessage::Ready { task, position, loading }).await;
         }
         self.shared.started().await;
         if is_idle {

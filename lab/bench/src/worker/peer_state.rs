@@ -56,7 +56,13 @@ impl PeerState {
         let mut state = Embedded::new(database, ownership.producer, retention);
         // A peer flushes by size, so its trees get their usual shape with no flush but the last.
         Preload::run(input, &mut state, retention).await?;
-        shared.send(WorkerMessage::Ready { task, position: input.window() }).await;
+        shared
+            .send(WorkerMessage::Ready {
+                task,
+                position: input.window(),
+                loading: Default::default(),
+            })
+            .await;
         shared.started().await;
         let task_loop = TaskLoop::new(shared.clone(), task, input, state, input.window());
         let (state, position) = task_loop.run(&self.ticks).await;

@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use tidemark_payments::ReadDigest;
 use tokio::sync::{Mutex, SetOnce};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::constants::{DIGESTS_EVERY, MAX_DIGESTS};
+use crate::constants::{DIGESTS_EVERY, MACHINE_SAMPLE_EVERY, MAX_DIGESTS};
+use crate::machines::Counters;
 use crate::message::{RunConfig, WorkerMessage};
 use crate::schedule::Ticker;
 use crate::timeline::Work;
@@ -103,6 +104,13 @@ impl Shared {
         loop {
             self.sleep_until(self.ticker(DIGESTS_EVERY).after(self.now())).await;
             self.send_digests().await;
+        }
+    }
+
+    pub async fn report_machine(self: Rc<Self>) {
+        loop {
+            sleep(MACHINE_SAMPLE_EVERY).await;
+            self.send(WorkerMessage::Machine(Counters::read())).await;
         }
     }
 
