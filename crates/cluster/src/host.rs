@@ -88,6 +88,11 @@ pub trait Host: Send + Sync + 'static {
         false
     }
 
+    /// Whether it could do much more work, so that no task would gain by moving off it.
+    fn has_headroom(&self) -> bool {
+        false
+    }
+
     /// How many segments it has refused so far, because its flushes or compactions were behind.
     fn refused_segments(&self) -> u64 {
         0

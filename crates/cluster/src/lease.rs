@@ -125,6 +125,9 @@ pub(crate) struct Lease {
     /// It cannot read the placement, so it can admit no node.
     #[prost(bool, tag = "30")]
     pub is_blind: bool,
+    /// See [`Host::has_headroom`](crate::Host::has_headroom).
+    #[prost(bool, tag = "40")]
+    pub has_headroom: bool,
 }
 
 impl Lease {

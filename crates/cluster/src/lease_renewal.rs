@@ -142,6 +142,7 @@ impl Renewer<'_> {
             is_unproven,
             reaches_a_peer,
             is_blind: self.is_blind(),
+            has_headroom: self.host.has_headroom(),
             full: room.is_full,
             has_standbys_to_evict: room.has_standbys_to_evict,
             refused: BTreeSet::from_iter(refused).into_iter().collect(),

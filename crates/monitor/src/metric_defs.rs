@@ -131,6 +131,7 @@ const GAUGES: &[(&str, &str)] = &[
     ("evicted_filter_bytes", "The size of indexes and filters that do not fit in memory."),
     ("primary_partitions", "Partitions whose primary is this node."),
     ("awaiting_slots", "1 until the node has joined, and while slots are moving to it."),
+    ("has_headroom", "1 while the node could do much more, so that no task moves off it for the sake of balance."),
     ("loaded_partitions", "Partitions with a replica on this node, as primary or standby."),
     ("max_runs", "The most sorted runs of any replica."),
     ("compaction_debt_bytes", "The input of the compactions that are waiting or running."),

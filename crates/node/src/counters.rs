@@ -1,6 +1,6 @@
 //! The node's event counters. `report/metrics` gives them their names.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tidemark_env::Instant;
@@ -36,5 +36,7 @@ pub(crate) struct Counters {
     pub late_probes: Counter,
     pub pipelined_flushes: Counter,
     pub relayed_requests: Counter,
+    /// As `report/headroom` has last judged.
+    pub has_headroom: AtomicBool,
     pub last_relayed: Mutex<Option<Instant>>,
 }

@@ -84,6 +84,11 @@ async fn a_real_node_has_every_metric_that_a_rule_or_a_runbook_names() {
     run(&mut parse, "").await.expect(0, &format!(" {} ", series(&metrics).count()));
 }
 
+#[tokio::test]
+async fn an_idle_node_has_headroom() {
+    World::start(1, "").await.metrics("tidemark_has_headroom 1").await;
+}
+
 /// Without it `histogram_quantile` gives NaN.
 #[tokio::test]
 async fn the_last_bucket_of_the_read_times_is_infinite() {

@@ -40,6 +40,8 @@ pub(crate) struct History {
     is_settled: bool,
     /// When the moves that the last change of members has started count as over.
     at_rest_from: Instant,
+    /// The same for the moves that give a member its slots back after a trouble.
+    recovered_from: Instant,
     /// The members that have lately had no slot in use, and until when they count as new.
     newcomers: BTreeMap<MemberId, Instant>,
     /// Until then, a rolling restart may be under way.
@@ -76,6 +78,10 @@ impl History {
         (self.nodes, self.now) = (nodes, now);
         if !self.is_at_rest() && (is_any_moving || !step.none_late) {
             self.at_rest_from = now + AT_REST_AFTER;
+        }
+        let is_any_sidelined = step.standings.iter().any(|it| it.is_sidelined());
+        if is_any_sidelined || now < self.recovered_from && (is_any_moving || !step.none_late) {
+            self.recovered_from = now + AT_REST_AFTER;
         }
         // These name members by their index.
         let ids: Vec<_> = members.iter().map(|member| member.id).collect();
@@ -137,6 +143,11 @@ impl History {
     /// Whether the placement has come to rest since the last change of members.
     pub(super) fn is_at_rest(&self) -> bool {
         self.now >= self.at_rest_from
+    }
+
+    /// Whether it has also come to rest since the last trouble of a member.
+    pub(super) fn is_steady(&self) -> bool {
+        self.is_at_rest() && self.now >= self.recovered_from
     }
 
     /// Whether it was at more than half of the samples.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -11,9 +12,11 @@ use tidemark_protocol::{Name, Waits};
 use tidemark_storage::{MeteredBucket, Requests};
 use tidemark_tree::JobTotals;
 
+use super::headroom::Headroom;
 use super::ranking::{Ranking, Scores};
 use super::read_times::ReadTimes;
-use crate::constants::HISTORY_S;
+use crate::constants::{HEADROOM_WINDOW_S, HISTORY_S};
+use crate::counters::Counters;
 use crate::membership::Membership;
 use crate::registry::Registry;
 
@@ -32,6 +35,7 @@ pub(crate) struct Past {
     /// GETs that reads waited for, by store.
     pub store_misses: Ranking<Name, u64>,
     pub task_waits: Ranking<u32, Waits>,
+    headroom: Headroom,
 }
 
 #[derive(Default)]
@@ -89,6 +93,7 @@ pub(crate) struct Sampler {
     pub registry: Arc<Registry>,
     pub meter: Arc<MeteredBucket>,
     pub history: Arc<History>,
+    pub counters: Arc<Counters>,
 }
 
 impl Sampler {
@@ -149,6 +154,9 @@ impl Sampler {
         past.store_misses.push(second, store_misses);
         past.task_waits.push(second, task_waits);
         past.second = second;
+        let window = past.node.after(second.saturating_sub(HEADROOM_WINDOW_S));
+        let has_headroom = past.headroom.judge(second, self.env.cpu_time_per_core(), &window);
+        self.counters.has_headroom.store(has_headroom, Relaxed);
     }
 }
 

@@ -1,5 +1,6 @@
 //! The counters and gauges in a node's status. `monitor` has the help text of each.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use tidemark_env::Env;
@@ -37,6 +38,7 @@ impl Metrics {
         let cold = primaries.iter().filter(|primary| !primary.state().floor.standby_keeps_up());
         let own = [
             ("awaiting_slots", u64::from(!self.member.has_its_share())),
+            ("has_headroom", counters.has_headroom.load(Relaxed).into()),
             ("loaded_partitions", replicas.len() as u64),
             ("primary_partitions", primaries.len() as u64),
             ("cold_standby_partitions", cold.count() as u64),

@@ -2,7 +2,9 @@
 //!
 //! The `reporter` joins each partition's health to the node's `metrics` and the `history` of its
 //! activity, with each job's `read_times` and a `ranking` of the worst stores and tasks. `list_stores` tells what is in the bucket.
+//! The same samples tell the planner whether the node has `headroom`.
 
+mod headroom;
 mod history;
 mod list_stores;
 mod metrics;

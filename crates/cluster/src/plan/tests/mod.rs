@@ -1,5 +1,6 @@
 //! The plan alone, against members that do at once whatever it asks.
 
+mod headroom;
 mod restarts;
 mod slow_nodes;
 mod terabyte;
