@@ -22,7 +22,9 @@ pub(crate) struct TaskWork {
     pub paused_until: Duration,
     /// The time until late reads were answered, each from when it was due or the read before was answered.
     pub behind: Duration,
-    /// What the client waited for in that time. The rest is the worker's own: its tick, its other tasks, its core.
+    /// The part of that in which it moved to another worker, or was opened again.
+    pub opening: Duration,
+    /// What the client waited for in the other part. The rest is the worker's own: its tick, its other tasks, its core.
     #[serde(with = "micros")]
     pub waits: Waits,
 }
@@ -41,6 +43,7 @@ impl TaskWork {
         self.next_due = self.next_due.max(other.next_due);
         self.paused_until = self.paused_until.max(other.paused_until);
         self.behind += other.behind;
+        self.opening += other.opening;
         self.waits += other.waits;
     }
 
@@ -60,9 +63,11 @@ impl TaskWork {
         let (mut waits, stuck) = (self.waits, self.lag_at(end).saturating_sub(self.longest_read));
         waits.add(Wait::Unanswered, stuck);
         let behind = self.behind + stuck;
-        let own = ("own_worker", behind.saturating_sub(waits.total()));
-        let times =
-            [own].into_iter().chain(Wait::ALL.map(|cause| (cause.name(), waits.get(cause))));
+        let own = [
+            ("own_worker", behind.saturating_sub(self.opening + waits.total())),
+            ("opening", self.opening),
+        ];
+        let times = own.into_iter().chain(Wait::ALL.map(|cause| (cause.name(), waits.get(cause))));
         let share = |(cause, time): (_, Duration)| (cause, time.div_duration_f64(behind));
         times.filter(|_| !behind.is_zero()).map(share).collect()
     }
@@ -70,26 +75,28 @@ impl TaskWork {
 
 /// Follows one task's answers, to tell what it waited for whenever they were late.
 pub(crate) struct LagWatch {
+    opened: Duration,
     last_answer: Duration,
     waits: Waits,
 }
 
 impl LagWatch {
     /// `waits` are the client's, here and below.
-    pub fn new(waits: Waits) -> Self {
-        Self { last_answer: Duration::ZERO, waits }
+    pub fn new(opened: Duration, waits: Waits) -> Self {
+        Self { opened, last_answer: Duration::ZERO, waits }
     }
 
     /// Notes an answer to the reads of payments that were due from `due` on, and gives how long it kept them late.
     pub fn answered(&mut self, due: Duration, now: Duration, waits: Waits) -> TaskWork {
-        let before = std::mem::replace(self, Self { last_answer: now, waits });
+        let before = std::mem::replace(self, Self { last_answer: now, waits, ..*self });
         if now < due + LATE_READ {
             return TaskWork::default();
         }
-        let behind = now - due.max(before.last_answer);
-        let waits = waits.since(&before.waits).at_most(behind);
+        let since = due.max(before.last_answer);
+        let (behind, opening) = (now - since, self.opened.saturating_sub(since));
+        let waits = waits.since(&before.waits).at_most(behind - opening);
         let paused_until = if now < due + PAUSE { Duration::ZERO } else { now };
-        TaskWork { behind, waits, paused_until, ..TaskWork::default() }
+        TaskWork { behind, opening, waits, paused_until, ..TaskWork::default() }
     }
 }
 
@@ -127,12 +134,17 @@ mod tests {
         let waits = |transit_ms: u64, disk_ms: u64| {
             Waits::from_micros(&[transit_ms * 1000, 0, disk_ms * 1000])
         };
-        let mut watch = LagWatch::new(waits(500, 0));
+        let mut watch = LagWatch::new(ms(0), waits(500, 0));
         task.add(&watch.answered(ms(100), ms(105), waits(504, 0)));
         assert_eq!(task.causes(ms(0)), []);
         task.add(&watch.answered(ms(110), ms(170), waits(504, 50)));
         task.add(&watch.answered(ms(120), ms(210), waits(504, 75)));
         let causes = task.causes(ms(0)).into_iter().filter(|&(_, share)| share > 0.0);
         assert_eq!(Vec::from_iter(causes), [("own_worker", 0.25), ("disk", 0.75)]);
+        let moved = LagWatch::new(ms(90), waits(0, 0)).answered(ms(0), ms(100), waits(10, 0));
+        assert_eq!(
+            moved.causes(ms(0))[..3],
+            [("own_worker", 0.0), ("opening", 0.9), ("transit", 0.1)]
+        );
     }
 }

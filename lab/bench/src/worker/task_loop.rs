@@ -55,7 +55,7 @@ impl<S: ReadAll> TaskLoop<S> {
         Self {
             task,
             input: input.clone(),
-            lag_watch: LagWatch::new(state.waits()),
+            lag_watch: LagWatch::new(shared.now(), state.waits()),
             state,
             ticker: shared.ticker(shared.run_config.workers.tick),
             polled: (Duration::ZERO, u64::MAX),

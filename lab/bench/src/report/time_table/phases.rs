@@ -64,7 +64,7 @@ impl PhaseTimes {
         let [half_s, most_s, last_s] =
             [0.5, 0.9, 1.0].map(|share| at(share).map(|it| it.as_secs_f64()));
         Self {
-            name: name.trim_end_matches('.').into(),
+            name: name.split(". ").next().unwrap_or(name).trim_end_matches('.').into(),
             tasks: finished.len(),
             half_s,
             most_s,
@@ -86,7 +86,15 @@ fn of_work(Outcome { timeline, .. }: &Outcome<'_>, phase: &Phase, sizes: &[u64])
         busy.sum::<f64>() / group.len() as f64
     });
     let why = |(task, work): (u32, TaskWork)| {
-        why_last(task as usize, (sizes, "state"), work.causes(Duration::ZERO))
+        // A preload asks for flushes, and the client does not count those waits.
+        let name = |(cause, share)| {
+            (if cause == "own_worker" { "its worker or flushes" } else { cause }, share)
+        };
+        why_last(
+            task as usize,
+            (sizes, "state"),
+            work.causes(Duration::ZERO).into_iter().map(name).collect(),
+        )
     };
     PhaseTimes {
         limit_s: busy_shares.reduce(f64::max).map(|share| share * took.as_secs_f64()),
