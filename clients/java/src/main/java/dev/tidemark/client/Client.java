@@ -16,6 +16,7 @@ import dev.tidemark.client.route.NodeDirectory;
 import dev.tidemark.client.route.Retry;
 import dev.tidemark.client.route.Router;
 import dev.tidemark.client.state.PartitionState;
+import dev.tidemark.client.state.TailSpiller;
 import dev.tidemark.client.transport.ConfigCheck;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +35,7 @@ public final class Client implements AutoCloseable {
   final ClientConfig config;
   final MemoryBudget memory;
   final PagePool pages;
+  final TailSpiller spiller;
   final Clock clock;
 
   /** Runs the senders of all partitions, and loads their filters. */
@@ -64,32 +66,40 @@ public final class Client implements AutoCloseable {
     this(config, retries, Clock.SYSTEM);
   }
 
-  /** The same, with all its timeouts and pauses on {@code clock}. */
-  public Client(ClientConfig config, BooleanSupplier retries, Clock clock) {
-    this(config, retries, clock, new MemoryBudget(config.memoryBytes(), clock));
+  /** The same, with a temporary file for its tails. */
+  public Client(ClientConfig config, BooleanSupplier retries, SpillConfig spill) {
+    this(config, retries, Clock.SYSTEM, Memory.of(config.memoryBytes(), spill, Clock.SYSTEM));
   }
 
-  private Client(ClientConfig config, BooleanSupplier retries, Clock clock, MemoryBudget memory) {
-    this(
-        config, retries, clock, new PagePool(config.memoryBytes(), memory::setBudgetBytes), memory);
+  /** With no such file, and all its timeouts and pauses on {@code clock}. */
+  public Client(ClientConfig config, BooleanSupplier retries, Clock clock) {
+    this(config, retries, clock, Memory.of(config.memoryBytes(), SpillConfig.NO_TAILS, clock));
   }
 
   /** Shares the memory of a client that is open, in place of what {@code config} asks for. */
   public Client(ClientConfig config, Client other) {
-    this(config, () -> false, other.clock, other.pages.share(), other.memory);
+    this(
+        config,
+        () -> false,
+        other.clock,
+        new Memory(other.memory, other.pages.share(), other.spiller));
   }
 
-  private Client(
-      ClientConfig config,
-      BooleanSupplier retries,
-      Clock clock,
-      PagePool pages,
-      MemoryBudget memory) {
+  private record Memory(MemoryBudget budget, PagePool pages, TailSpiller spiller) {
+    static Memory of(long bytes, SpillConfig spill, Clock clock) {
+      var budget = new MemoryBudget(bytes, spill.tailBytes(), clock);
+      var pages = new PagePool(bytes, budget::setBudgetBytes);
+      return new Memory(budget, pages, new TailSpiller(spill, budget, clock));
+    }
+  }
+
+  private Client(ClientConfig config, BooleanSupplier retries, Clock clock, Memory own) {
     this.clock = clock;
     this.config = config;
     this.retries = retries;
-    this.pages = pages;
-    this.memory = memory;
+    pages = own.pages;
+    memory = own.budget;
+    spiller = own.spiller;
     try {
       nodes = new NodeDirectory(config, clock);
     } catch (RuntimeException e) {
@@ -109,6 +119,11 @@ public final class Client implements AutoCloseable {
 
   public MemoryBudget memory() {
     return memory;
+  }
+
+  /** What its temporary file has now. */
+  public long spillFileBytes() {
+    return spiller.fileBytes();
   }
 
   /** Raises the budget, for all clients that share it. Throws unless the JVM has room. */

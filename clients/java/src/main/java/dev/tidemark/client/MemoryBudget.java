@@ -21,11 +21,13 @@ import java.util.function.BooleanSupplier;
  * One worker's memory budget. Input stops when tails and indexes leave a quarter of it. Tails may
  * have that much, since they limit what is written during one flush. All writes stop when they and
  * the open transactions leave half of that quarter. Caches have whatever is left.
+ *
+ * <p>Applied records that wait in the temporary file take none of it, up to the file's own limit.
  */
 public final class MemoryBudget {
   /** A partition, as the budget sees it. */
   public interface User {
-    /** The memory that stays in use until its floor rises. */
+    /** What it keeps until its floor rises, in memory or in the file. */
     long tailBytes();
 
     /** While an earlier flush is under way, only if {@code nextBytes} have been committed since. */
@@ -36,6 +38,7 @@ public final class MemoryBudget {
   }
 
   private final Clock clock;
+  private final long maxSpilledTailBytes;
   private volatile long budgetBytes;
 
   /** What full tails leave. */
@@ -48,13 +51,15 @@ public final class MemoryBudget {
   private final AtomicLong indexBytes = new AtomicLong();
   private final AtomicLong openBytes = new AtomicLong();
   private final AtomicLong filterBytes = new AtomicLong();
-  private final AtomicLong spilledBytes = new AtomicLong();
+  private final AtomicLong spilledTailBytes = new AtomicLong();
+  private final AtomicLong overrunBytes = new AtomicLong();
   private final ReentrantLock evicting = new ReentrantLock();
 
   /** Whether writers report to {@link #addOpenBytes}, and so stop when it is exhausted. */
   private volatile boolean hasLimitedWriters;
 
-  MemoryBudget(long budgetBytes, Clock clock) {
+  MemoryBudget(long budgetBytes, long maxSpilledTailBytes, Clock clock) {
+    this.maxSpilledTailBytes = maxSpilledTailBytes;
     this.clock = clock;
     setBudgetBytes(budgetBytes);
   }
@@ -79,13 +84,23 @@ public final class MemoryBudget {
 
   /** Whether the tails would be full, if they had so much more. */
   public boolean isFullWith(long moreBytes) {
-    return tailBytes.get() + moreBytes + upToQuarter(indexBytes) >= budgetBytes - reserveBytes;
+    return chargedTailBytes() + moreBytes + upToQuarter(indexBytes) >= budgetBytes - reserveBytes;
   }
 
   /** Whether tasks should stop what they write without input too. */
   public boolean isExhausted() {
-    return tailBytes.get() + upToQuarter(indexBytes) + upToQuarter(openBytes)
+    return chargedTailBytes() + upToQuarter(indexBytes) + upToQuarter(openBytes)
         >= budgetBytes - reserveBytes / 2;
+  }
+
+  /** A huge transaction may take the file beyond its limit. No more input is taken then. */
+  private long chargedTailBytes() {
+    return tailBytes.get() - Math.min(spilledTailBytes.get(), maxSpilledTailBytes);
+  }
+
+  /** Tails that stay below a quarter of the memory never touch the disk. */
+  public boolean wantsTailsSpilled() {
+    return chargedTailBytes() >= budgetBytes / 4;
   }
 
   /** Only tails shrink while tasks wait, so the others must never be enough to make them wait. */
@@ -105,7 +120,7 @@ public final class MemoryBudget {
 
   /** Whether tails have so much that replays pause. They are not yet full then. */
   public boolean holdsUpReplays() {
-    return tailBytes.get() >= budgetBytes * 3 / 8;
+    return chargedTailBytes() >= budgetBytes * 3 / 8;
   }
 
   /**
@@ -149,9 +164,13 @@ public final class MemoryBudget {
     cacheBytes.addAndGet(cached);
   }
 
-  /** Counts writes that are in a file, and so are no part of {@link #usedBytes}. */
-  public void addSpilledBytes(long bytes) {
-    spilledBytes.addAndGet(bytes);
+  /**
+   * Counts writes that are in the file, and so are no part of {@link #usedBytes}: records that have
+   * been applied, and the others, which are of huge transactions.
+   */
+  public void addSpilledBytes(long appliedBytes, long otherBytes) {
+    spilledTailBytes.addAndGet(appliedBytes);
+    overrunBytes.addAndGet(otherBytes);
   }
 
   /** What caches may still take. Negative if they must evict. */
@@ -167,7 +186,8 @@ public final class MemoryBudget {
   /** What partitions report has at most one of the two copies of an uncommitted write. */
   private long pinnedBytes() {
     return Math.max(
-        usedBytes.get() - cacheBytes.get(), tailBytes.get() + indexBytes.get() + openBytes.get());
+        usedBytes.get() - cacheBytes.get(),
+        chargedTailBytes() + indexBytes.get() + openBytes.get());
   }
 
   /**
@@ -177,7 +197,7 @@ public final class MemoryBudget {
    */
   private boolean isOverrun() {
     return !hasLimitedWriters
-        || spilledBytes.get() > 0
+        || overrunBytes.get() > 0
         || openBytes.get() >= budgetBytes / 2
         || pinnedBytes() >= budgetBytes;
   }
@@ -234,7 +254,8 @@ public final class MemoryBudget {
     tailBytes.addAndGet(bytes);
   }
 
-  private synchronized void wake() {
+  /** Has those that wait look again. */
+  public synchronized void wake() {
     notifyAll();
   }
 

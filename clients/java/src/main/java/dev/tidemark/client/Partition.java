@@ -14,7 +14,6 @@ import dev.tidemark.client.read.RoundTrips;
 import dev.tidemark.client.route.Router;
 import dev.tidemark.client.send.SegmentSender;
 import dev.tidemark.client.state.PartitionState;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -60,7 +59,9 @@ public final class Partition implements RowReader, AutoCloseable {
     time = opened.getStreamTimeMs();
     hasLog = !opened.getSettings().getWithoutLog();
     nextOffset = opened.getDurable();
-    state = new PartitionState(id, opened, client.memory, client.pages, client.clock, counters);
+    state =
+        new PartitionState(
+            id, opened, client.memory, client.pages, client.spiller, client.clock, counters);
     router = client.router(id);
     var trips =
         new RoundTrips(state, router, client.config, client.retries, () -> client.maxDeadRows);
@@ -93,13 +94,20 @@ public final class Partition implements RowReader, AutoCloseable {
    * prefix: as many as recent reads of prefixes have taken. It never waits and never fails.
    */
   public void prefetch(List<byte[]> keys) {
-    reader.prefetch(keys, false);
-    state.settle();
+    prefetch(keys, false);
   }
 
   /** The same for the prefixes that {@link #range(Range, boolean, byte[])} will be given. */
   public void prefetchShared(List<byte[]> prefixes) {
-    reader.prefetch(prefixes, true);
+    prefetch(prefixes, true);
+  }
+
+  private void prefetch(List<byte[]> starts, boolean areShared) {
+    try {
+      reader.prefetch(starts, areShared);
+    } catch (Failure lost) {
+      // The temporary file has failed, and so has the ownership. The next read says so.
+    }
     state.settle();
   }
 
@@ -150,8 +158,13 @@ public final class Partition implements RowReader, AutoCloseable {
   /** As {@link #readKnown(byte[])}, but it only foretells a read, and counts as no hit. */
   public Row peek(byte[] key) {
     synchronized (state) {
-      var row = state.cache.peek(() -> reader.knownRow(key));
-      return row == null || row.isLive(state.overlay.expired()) ? row : Row.ABSENT;
+      try {
+        var row = state.cache.peek(() -> reader.knownRow(key));
+        return row == null || row.isLive(state.overlay.expired()) ? row : Row.ABSENT;
+      } catch (Failure lost) {
+        // As in a prefetch.
+        return null;
+      }
     }
   }
 
@@ -195,7 +208,12 @@ public final class Partition implements RowReader, AutoCloseable {
         // Its memory has been given back. The next read or commit throws.
         return;
       }
-      state.put(key, value, timestamp, reader.dead());
+      try {
+        state.put(key, value, timestamp, reader.dead());
+      } catch (Failure lost) {
+        // The temporary file has failed just now, with the same result.
+        return;
+      }
       if (state.overlay.time != time) {
         time = state.overlay.time;
       }
@@ -255,25 +273,27 @@ public final class Partition implements RowReader, AutoCloseable {
     return reader.preservedBytes();
   }
 
-  /** The heap that ranges have taken to sort the writes above the floor. */
-  public long orderBytes() {
+  /**
+   * The memory that no spill frees: the hash table of the writes above the floor, and their order.
+   */
+  public long unspillableBytes() {
     synchronized (state) {
-      return state.overlay.orderBytes();
+      return state.overlay.unspillableBytes();
     }
   }
 
   /**
    * Before each write of a transaction that has outgrown the memory. From then until the floor
-   * passes it, its writes are in a temporary file in {@code folder}. Returns false if that fails,
-   * and they take memory as before.
+   * passes it, its writes are in the temporary file. Returns false if that fails, and they take
+   * memory as before.
    *
    * @param records those for {@link #commit(long, boolean, RecordPacker)}, which go there too
    */
-  public boolean spill(Path folder, RecordPacker records) {
+  public boolean spill(RecordPacker records) {
     boolean mustEvict;
     synchronized (state) {
       state.check();
-      if (!state.overlay.spill(folder)) {
+      if (!state.overlay.spill()) {
         return false;
       }
       state.overlay.hold(records.takeFull());
@@ -397,7 +417,7 @@ public final class Partition implements RowReader, AutoCloseable {
     }
   }
 
-  /** The memory that stays in use until the floor rises. */
+  /** What it keeps until the floor rises, in memory or in the temporary file. */
   public long tailBytes() {
     return state.tailBytes();
   }

@@ -21,5 +21,11 @@ final class Constants {
   /** A pool that gets no more direct memory may have this much on the heap, so that it can work. */
   static final long HEAP_BYTES = 16 << 20;
 
+  /** The unit of a temporary file: one page of the page cache. A power of two. */
+  static final int BLOCK_BYTES = 4 << 10;
+
+  /** Bytes move to that file this many at a time. */
+  static final int PIECE_BYTES = 32 * BLOCK_BYTES;
+
   private Constants() {}
 }

@@ -19,10 +19,6 @@ public final class PagedBytes {
   private static final byte[] ZEROS = new byte[Constants.MAX_PAGE_BYTES];
 
   private final PagePool pool;
-
-  /** Null if all its pages are the pool's. */
-  private final SpillFile spill;
-
   private final int pageBytes;
   private final int pageShift;
 
@@ -45,23 +41,14 @@ public final class PagedBytes {
   private int preloaded;
 
   public PagedBytes(PagePool pool) {
-    this(pool, null);
-  }
-
-  public PagedBytes(PagePool pool, SpillFile spill) {
     this.pool = pool;
-    this.spill = spill;
     pageBytes = pool.pageBytes;
     pageShift = Integer.numberOfTrailingZeros(pageBytes);
   }
 
   /** So many zeros, from address 0. */
   public static PagedBytes zeros(PagePool pool, long length) {
-    return zeros(pool, null, length);
-  }
-
-  public static PagedBytes zeros(PagePool pool, SpillFile spill, long length) {
-    var bytes = new PagedBytes(pool, spill);
+    var bytes = new PagedBytes(pool);
     for (long at = bytes.append(length); at < length; at += bytes.pageBytes) {
       bytes.write(at, ZEROS, 0, (int) Math.min(bytes.pageBytes, length - at));
     }
@@ -88,8 +75,7 @@ public final class PagedBytes {
       if (endPage - firstPage == buffers.length) {
         growRing();
       }
-      var spilled = spill == null ? null : spill.take();
-      var page = spilled == null ? pool.take() : spilled;
+      var page = pool.take();
       buffers[slot(endPage)] = page.buffer();
       starts[slot(endPage)] = page.start();
     }
@@ -113,10 +99,7 @@ public final class PagedBytes {
     first = address;
     for (long kept = first == end ? endPage : first >>> pageShift; firstPage < kept; firstPage++) {
       int slot = slot(firstPage);
-      var page = new PagePool.Page(buffers[slot], starts[slot]);
-      if (spill == null || !spill.give(page)) {
-        pool.give(page);
-      }
+      pool.give(new PagePool.Page(buffers[slot], starts[slot]));
       buffers[slot] = null;
     }
     if (first == end) {

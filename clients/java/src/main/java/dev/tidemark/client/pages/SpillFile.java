@@ -1,133 +1,219 @@
 package dev.tidemark.client.pages;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
+import static dev.tidemark.client.pages.Constants.BLOCK_BYTES;
 
-import dev.tidemark.client.pages.PagePool.Page;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.channels.FileChannel;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.Deque;
-import java.util.IdentityHashMap;
-import java.util.Set;
+import java.util.BitSet;
+import java.util.concurrent.Executor;
+import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Pages that are mapped from a temporary file, for one partition's transaction that outgrows the
- * memory. The file lasts while any of them is in use. Calls need the partition's lock.
+ * One worker's temporary file, in blocks of one size. It exists only while it has a block, only its
+ * user may open it, and it loses its name before anything is written.
+ *
+ * <p>It is not mapped, since the JVM reports a failed access to a mapping only some time after it
+ * has used the bytes. It has no {@code FileChannel}, which any user's interrupt would close for
+ * all. And each block has a checksum in memory, since after a failed write-back Linux returns what
+ * the disk had before, with no error.
  */
 public final class SpillFile {
   private static final Logger LOG = LoggerFactory.getLogger(SpillFile.class);
 
-  /** The file grows by this much. A process may have only some 65,000 mappings. */
-  private static final int MAPPING_BYTES = 16 << 20;
+  private final Path folder;
+  private final long keptBlocks;
+  private final Executor background;
 
-  private static final byte[] ZEROS = new byte[64 << 10];
+  /** Guards {@link #writer} and the file's length. No other lock is taken before a write waits. */
+  private final Object writing = new Object();
 
-  private final int pageBytes;
-  private final Set<ByteBuffer> mappings = Collections.newSetFromMap(new IdentityHashMap<>());
-  private final Deque<Page> free = new ArrayDeque<>();
-  private long usedPages;
+  /** Its monitor is never held during I/O. */
+  private final BitSet used = new BitSet();
 
-  /** Null unless new pages are to come from here. */
-  private Path folder;
+  private RandomAccessFile writer;
 
-  /** The file could not grow, since the last {@link #stop}. */
-  private boolean hasFailed;
+  /** Has a position of its own, so that no read waits for a write. Its monitor guards that. */
+  private volatile RandomAccessFile reader;
 
-  private FileChannel file;
+  private volatile int fileBlocks;
+  private volatile int usedBlocks;
+  private volatile boolean hasLostBlock;
+  private boolean hasWarned;
+  private boolean isShrinkDue;
 
-  public SpillFile(PagePool pool) {
-    pageBytes = pool.pageBytes;
-  }
-
-  /** New pages come from a file in {@code folder}. Returns false if that has no room. */
-  public boolean start(Path folder) {
+  /** What is free beyond {@code keptBytes} is given back to the disk, in the {@code background}. */
+  public SpillFile(Path folder, long keptBytes, Executor background) {
     this.folder = folder;
-    return hasFreePage();
+    this.background = background;
+    keptBlocks = keptBytes / BLOCK_BYTES;
   }
 
-  /** New pages come from the pool again. */
-  public void stop() {
-    folder = null;
-    hasFailed = false;
-    deleteIfUnused();
-  }
-
-  /** Of the pages in use. */
+  /** Of the blocks in use. */
   public long sizeBytes() {
-    return usedPages * pageBytes;
+    return (long) usedBlocks * BLOCK_BYTES;
   }
 
-  /** Null if the pool must give it. */
-  Page take() {
-    if (folder == null || !hasFreePage()) {
-      return null;
-    }
-    usedPages++;
-    return free.pop();
+  /** What the disk has free. */
+  public long usableBytes() {
+    folder.toFile().mkdirs();
+    return folder.toFile().getUsableSpace();
   }
 
-  private boolean hasFreePage() {
-    if (free.isEmpty() && !hasFailed) {
+  /** Whether the disk has ever failed to give a block back. */
+  public boolean hasLostBlock() {
+    return hasLostBlock;
+  }
+
+  /** Returns a handle for each of the {@code blocks}, or null if the disk does not take them. */
+  long[] write(byte[] blocks) {
+    synchronized (writing) {
+      int[] places = allocate(blocks.length / BLOCK_BYTES);
       try {
-        grow();
+        if (writer == null) {
+          open();
+        }
+        for (int from = 0, until = 1; from < places.length; until++) {
+          if (until == places.length || places[until] != places[until - 1] + 1) {
+            writer.seek((long) places[from] * BLOCK_BYTES);
+            writer.write(blocks, from * BLOCK_BYTES, (until - from) * BLOCK_BYTES);
+            from = until;
+          }
+        }
       } catch (IOException e) {
-        hasFailed = true;
-        LOG.warn("Cannot spill a large transaction to {}, so it stays in memory", folder, e);
+        if (!hasWarned) {
+          hasWarned = true;
+          LOG.warn(
+              "Cannot write a temporary file in {}, so writes stay in memory: {}",
+              folder,
+              e.toString());
+        }
+        for (int place : places) {
+          free(handle(place, 0));
+        }
+        return null;
+      }
+      var handles = new long[places.length];
+      for (int at = 0; at < places.length; at++) {
+        handles[at] = handle(places[at], checksum(blocks, at * BLOCK_BYTES));
+      }
+      return handles;
+    }
+  }
+
+  /** The lowest free places, so that the file is never longer than its most blocks at one time. */
+  private int[] allocate(int count) {
+    var places = new int[count];
+    synchronized (used) {
+      for (int at = 0, place = 0; at < count; at++) {
+        places[at] = place = used.nextClearBit(place);
+        used.set(place);
+      }
+      usedBlocks += count;
+      fileBlocks = Math.max(fileBlocks, used.length());
+    }
+    return places;
+  }
+
+  private void open() throws IOException {
+    var file = Files.createTempFile(Files.createDirectories(folder), "tidemark-writes-", null);
+    try {
+      reader = new RandomAccessFile(file.toFile(), "r");
+      writer = new RandomAccessFile(file.toFile(), "rw");
+    } finally {
+      // Only Windows refuses this.
+      if (!file.toFile().delete()) {
+        file.toFile().deleteOnExit();
       }
     }
-    return !free.isEmpty();
   }
 
-  private void grow() throws IOException {
-    if (file == null) {
-      var path = Files.createTempFile(Files.createDirectories(folder), "tidemark-writes-", null);
-      // Except on Windows this unlinks it at once, so not even a crash leaves it behind.
-      file = FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE);
-    }
-    long start = (long) mappings.size() * MAPPING_BYTES;
-    // A full disk must fail here, and not at a write to the mapping.
-    for (long at = start; at < start + MAPPING_BYTES; ) {
-      at += file.write(ByteBuffer.wrap(ZEROS), at);
-    }
-    var mapping = file.map(FileChannel.MapMode.READ_WRITE, start, MAPPING_BYTES);
-    mappings.add(mapping.order(ByteOrder.LITTLE_ENDIAN));
-    for (int at = 0; at < MAPPING_BYTES; at += pageBytes) {
-      free.add(new Page(mapping, at));
-    }
-  }
-
-  /** Returns false if it is the pool's. */
-  boolean give(Page page) {
-    if (usedPages == 0 || !mappings.contains(page.buffer())) {
-      return false;
-    }
-    free.push(page);
-    usedPages--;
-    deleteIfUnused();
-    return true;
-  }
-
-  private void deleteIfUnused() {
-    if (file == null || usedPages > 0 || folder != null) {
-      return;
-    }
-    mappings.clear();
-    free.clear();
-    try (var unused = file) {
-      // The mappings would keep its blocks until they are collected.
-      unused.truncate(0);
+  /** Throws unless it can give the very bytes that were written. */
+  void read(long handle, byte[] block) throws IOException {
+    try {
+      var file = reader;
+      synchronized (file) {
+        file.seek((long) place(handle) * BLOCK_BYTES);
+        file.readFully(block);
+      }
+      if (checksum(block, 0) != (int) handle) {
+        throw new IOException("a block has the wrong checksum");
+      }
     } catch (IOException e) {
-      LOG.debug("A spill file stays until the next garbage collection", e);
+      throw lost(e);
     }
-    file = null;
+  }
+
+  /** Changes a block in its place, which needs no more room. Returns its new handle. */
+  long rewrite(long handle, byte[] block) throws IOException {
+    synchronized (writing) {
+      try {
+        writer.seek((long) place(handle) * BLOCK_BYTES);
+        writer.write(block);
+      } catch (IOException e) {
+        throw lost(e);
+      }
+    }
+    return handle(place(handle), checksum(block, 0));
+  }
+
+  private IOException lost(IOException cause) {
+    hasLostBlock = true;
+    return new IOException("the disk of " + folder + " has lost a temporary file: " + cause, cause);
+  }
+
+  void free(long handle) {
+    synchronized (used) {
+      used.clear(place(handle));
+      usedBlocks--;
+      if (!isShrinkDue && (usedBlocks == 0 || fileBlocks > Math.max(keptBlocks, used.length()))) {
+        isShrinkDue = true;
+        background.execute(this::shrink);
+      }
+    }
+  }
+
+  private void shrink() {
+    synchronized (writing) {
+      synchronized (used) {
+        isShrinkDue = false;
+        fileBlocks = used.length();
+      }
+      try {
+        if (fileBlocks > 0) {
+          writer.setLength((long) fileBlocks * BLOCK_BYTES);
+        } else {
+          close();
+        }
+      } catch (IOException e) {
+        LOG.debug("A temporary file keeps its length", e);
+      }
+    }
+  }
+
+  @SuppressWarnings("try")
+  private void close() throws IOException {
+    try (var oldReader = reader;
+        var oldWriter = writer) {
+      reader = null;
+      writer = null;
+    }
+  }
+
+  private static long handle(int place, int checksum) {
+    return (long) place << Integer.SIZE | Integer.toUnsignedLong(checksum);
+  }
+
+  private static int place(long handle) {
+    return (int) (handle >>> Integer.SIZE);
+  }
+
+  private static int checksum(byte[] blocks, int from) {
+    var crc = new CRC32C();
+    crc.update(blocks, from, BLOCK_BYTES);
+    return (int) crc.getValue();
   }
 }

@@ -13,10 +13,12 @@ import dev.tidemark.client.Wire.Progress;
 import dev.tidemark.client.cache.KnownRanges;
 import dev.tidemark.client.filter.KeyFilter;
 import dev.tidemark.client.pages.PagePool;
+import dev.tidemark.client.pages.SpillableBytes.Piece;
 import dev.tidemark.client.tail.Batch;
 import dev.tidemark.client.tail.Overlay;
 import dev.tidemark.client.tail.Tail;
 import dev.tidemark.client.tail.Tail.Segment;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +44,7 @@ public final class PartitionState implements MemoryBudget.User {
   public final Clock clock;
   public final PartitionCounters counters;
 
+  private final TailSpiller spiller;
   private Runnable wakeSender = () -> {};
   private volatile Failure failure;
   private volatile long tailBytes;
@@ -52,7 +55,8 @@ public final class PartitionState implements MemoryBudget.User {
   private long reportedBytes;
 
   private long reportedCacheBytes;
-  private long reportedSpilledBytes;
+  private long reportedOverrunBytes;
+  private long reportedSpilledTailBytes;
 
   /** The size of the cache when the budget could last evict. */
   private long settledCacheBytes;
@@ -62,15 +66,18 @@ public final class PartitionState implements MemoryBudget.User {
       Description opened,
       MemoryBudget memory,
       PagePool pool,
+      TailSpiller spiller,
       Clock clock,
       PartitionCounters counters) {
     this.clock = clock;
     this.id = id;
     this.memory = memory;
+    this.spiller = spiller;
     this.counters = counters;
     epoch = opened.getEpoch();
     incarnation = opened.getIncarnation();
-    overlay = new Overlay(opened.getSettings(), opened.getStreamTimeMs(), pool);
+    overlay =
+        new Overlay(opened.getSettings(), opened.getStreamTimeMs(), pool, spiller.file, this::lost);
     cache = new KnownRanges(opened.getSettings(), counters, pool);
     keyFilter = new KeyFilter(false, overlay, memory, pool);
     prefixFilter = new KeyFilter(true, overlay, memory, pool);
@@ -86,6 +93,12 @@ public final class PartitionState implements MemoryBudget.User {
   public synchronized void start(Runnable wakeSender) {
     this.wakeSender = wakeSender;
     memory.add(this);
+    spiller.partitions.add(this);
+  }
+
+  /** The log has all that the file had, so the next open replays it. */
+  private Failure lost(IOException cause) {
+    return fail(new Failure(Failure.Kind.REOPEN, cause.getMessage()));
   }
 
   /**
@@ -116,6 +129,7 @@ public final class PartitionState implements MemoryBudget.User {
       add(end, markerFollows, overlay.seal(logged));
     }
     settle();
+    spiller.review();
   }
 
   /** Adds a segment with no records. */
@@ -204,6 +218,7 @@ public final class PartitionState implements MemoryBudget.User {
       check();
       left = tail.progress(progress);
       wantedSnapshot = progress.getWantedSnapshot();
+      overlay.noteApplied(tail.lastApplied());
       if (!left.isEmpty()) {
         overlay.release(left.stream().map(Segment::rows).toList());
         left.forEach(segment -> account(segment, -1));
@@ -211,13 +226,31 @@ public final class PartitionState implements MemoryBudget.User {
       for (var snapshot : tail.snapshots.progress(progress)) {
         clock.schedule(0, () -> snapshot.durable().complete(null));
       }
-      notifyAll();
-    }
-    if (!left.isEmpty()) {
       // No eviction: this has only freed memory, and other partitions wait for the sender's thread.
       report();
+      notifyAll();
+    }
+    if (left.isEmpty()) {
+      // A huge transaction in the file may have been applied.
+      memory.wake();
+    } else {
       memory.reviewTails();
     }
+    spiller.review();
+  }
+
+  /** See {@link Overlay#nextAppliedPiece}. */
+  synchronized Piece nextAppliedPiece() {
+    return overlay.nextAppliedPiece();
+  }
+
+  /** That piece is in the file, so tasks that wait for memory may go on. */
+  void adopt(Piece piece) {
+    synchronized (this) {
+      overlay.adopt(piece);
+      report();
+    }
+    memory.wake();
   }
 
   /** Counts memory that the caller keeps for this partition. */
@@ -269,9 +302,13 @@ public final class PartitionState implements MemoryBudget.User {
     memory.addBytes(sizeBytes - reportedBytes, cacheBytes - reportedCacheBytes);
     reportedBytes = sizeBytes;
     reportedCacheBytes = cacheBytes;
-    if (overlay.spilledBytes() != reportedSpilledBytes) {
-      memory.addSpilledBytes(overlay.spilledBytes() - reportedSpilledBytes);
-      reportedSpilledBytes = overlay.spilledBytes();
+    long spilledTailBytes = overlay.spilledAppliedBytes();
+    long overrunBytes = overlay.spilledBytes() - spilledTailBytes;
+    if (spilledTailBytes != reportedSpilledTailBytes || overrunBytes != reportedOverrunBytes) {
+      memory.addSpilledBytes(
+          spilledTailBytes - reportedSpilledTailBytes, overrunBytes - reportedOverrunBytes);
+      reportedSpilledTailBytes = spilledTailBytes;
+      reportedOverrunBytes = overrunBytes;
     }
   }
 
@@ -321,6 +358,7 @@ public final class PartitionState implements MemoryBudget.User {
       keyFilter.clear();
       prefixFilter.clear();
       memory.remove(this);
+      spiller.partitions.remove(this);
       for (var snapshot : tail.snapshots.clear()) {
         clock.schedule(0, () -> snapshot.durable().completeExceptionally(cause));
       }

@@ -10,16 +10,20 @@ import dev.tidemark.client.Row;
 import dev.tidemark.client.Slice;
 import dev.tidemark.client.Wire;
 import dev.tidemark.client.pages.PagePool;
-import java.nio.file.Path;
+import dev.tidemark.client.pages.SpillFile;
+import dev.tidemark.client.pages.SpillableBytes;
+import dev.tidemark.client.pages.SpillableBytes.Piece;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /**
  * The owner's writes above the floor, deletes included. A node may lack them, so the newest of each
- * key is laid over each of its answers. No I/O.
+ * key is laid over each of its answers. Its only I/O is with the temporary file.
  *
  * <p>The tail sends the same bytes. Its size limits how much can be written while a flush is under
  * way, so they are not kept twice.
@@ -67,8 +71,17 @@ public final class Overlay {
 
   public long time;
 
-  public Overlay(Wire.Settings settings, long time, PagePool pool) {
-    log = new WriteLog(pool);
+  /** Where the records end that a primary has applied. A new primary may lack some of them. */
+  private long appliedEnd;
+
+  /** {@code onLoss} gives what any call throws if the {@code file} has lost its writes. */
+  public Overlay(
+      Wire.Settings settings,
+      long time,
+      PagePool pool,
+      SpillFile file,
+      Function<IOException, RuntimeException> onLoss) {
+    log = new WriteLog(pool, () -> new SpillableBytes(pool, file, onLoss));
     ordered = new WriteOrder(log);
     escaped = settings.getEscapedPrefix();
     retentionMs = settings.getRetentionMs();
@@ -79,19 +92,43 @@ public final class Overlay {
     return log.sizeBytes() + orderBytes() - sharedBytes;
   }
 
-  /** The part of that which is on the heap. */
-  public long orderBytes() {
+  private long orderBytes() {
     return ordered.sizeBytes() + busyPrefixBytes;
   }
 
-  /** The part of it, and of the tail, which is in a file. */
-  public long spilledBytes() {
-    return log.spill.sizeBytes();
+  /** The part of that which never goes to the file. */
+  public long unspillableBytes() {
+    return orderBytes() + log.bucketBytes();
   }
 
-  /** The rest of the open transaction goes to a file. Returns false if that has no room. */
-  public boolean spill(Path folder) {
-    return log.spill.start(folder);
+  /** The part of it, and of the tail, which is in the file. */
+  public long spilledBytes() {
+    return log.spilledBytes();
+  }
+
+  /** The part of that which is records that have been applied. */
+  public long spilledAppliedBytes() {
+    return Math.min(log.committed.spilledBytes(), Math.max(0, appliedEnd - log.committed.first()));
+  }
+
+  /** A primary has applied these transactions, and all before them. */
+  public void noteApplied(Sealed applied) {
+    appliedEnd = Math.max(appliedEnd, applied.endAddress);
+  }
+
+  /** The oldest of their records in memory, or null. */
+  public Piece nextAppliedPiece() {
+    return log.committed.nextPiece(appliedEnd);
+  }
+
+  /** That piece has been written to the file. */
+  public void adopt(Piece piece) {
+    log.committed.adopt(piece);
+  }
+
+  /** Moves the open transaction to the file. Returns false if that has no room. */
+  public boolean spill() {
+    return log.spill();
   }
 
   /** Takes the first of the records that {@link #seal} would be given. */

@@ -181,6 +181,16 @@ public final class Tail {
     return roomBytes > 0;
   }
 
+  /** The last transactions that the primary has applied, unless the floor has passed them. */
+  public Overlay.Sealed lastApplied() {
+    for (var segment : segments.headMap(applied, true).descendingMap().values()) {
+      if (segment.rows.endAddress() > 0) {
+        return segment.rows;
+      }
+    }
+    return Overlay.Sealed.NONE;
+  }
+
   /** What to send now, or null. */
   public Outgoing next() {
     var batches = new ArrayList<Batch>();

@@ -6,9 +6,10 @@ import dev.tidemark.client.RecordPacker;
 import dev.tidemark.client.Row;
 import dev.tidemark.client.pages.PagePool;
 import dev.tidemark.client.pages.PagedBytes;
-import dev.tidemark.client.pages.SpillFile;
+import dev.tidemark.client.pages.SpillableBytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Writes in the order in which they were made, each known by its number. Each has a slot of a fixed
@@ -42,18 +43,17 @@ final class WriteLog {
   static final int INDEX_BYTES = SLOT_BYTES + Long.BYTES;
 
   private final PagePool pool;
-  final SpillFile spill;
 
   /** The records of the open transaction. */
-  private final PagedBytes staged;
+  private final SpillableBytes staged;
 
   /** The first batches that it has sent to the log, if it spills. */
-  private final PagedBytes held;
+  private final SpillableBytes held;
 
   private final List<Integer> heldSizes = new ArrayList<>();
 
-  private final PagedBytes committed;
-  private final PagedBytes slots;
+  final SpillableBytes committed;
+  private final SpillableBytes slots;
   private final byte[] header = new byte[RecordPacker.MAX_HEADER_BYTES];
 
   /** Each bucket's newest write, plus 1. */
@@ -71,13 +71,18 @@ final class WriteLog {
   /** The next write. */
   long end;
 
-  WriteLog(PagePool pool) {
+  /** The open transaction goes to the file. */
+  private boolean isSpilling;
+
+  /** That has failed, and is not tried again with each of its writes. */
+  private boolean isFileFull;
+
+  WriteLog(PagePool pool, Supplier<SpillableBytes> newBytes) {
     this.pool = pool;
-    spill = new SpillFile(pool);
-    staged = new PagedBytes(pool, spill);
-    held = new PagedBytes(pool, spill);
-    committed = new PagedBytes(pool, spill);
-    slots = new PagedBytes(pool, spill);
+    staged = newBytes.get();
+    held = newBytes.get();
+    committed = newBytes.get();
+    slots = newBytes.get();
     buckets = new PagedBytes(pool);
   }
 
@@ -89,6 +94,26 @@ final class WriteLog {
         + buckets.sizeBytes();
   }
 
+  /** The part of that which is in the file. */
+  long spilledBytes() {
+    return staged.spilledBytes()
+        + held.spilledBytes()
+        + committed.spilledBytes()
+        + slots.spilledBytes();
+  }
+
+  /** No write goes to the file with its bucket, since each one changes a bucket at random. */
+  long bucketBytes() {
+    return buckets.sizeBytes();
+  }
+
+  /** Moves the open transaction to the file. Returns false if that has no room. */
+  boolean spill() {
+    isSpilling = true;
+    isFileFull = isFileFull || !(staged.spill() && held.spill() && slots.spill());
+    return !isFileFull;
+  }
+
   private int field(long write, int field) {
     return slots.getInt(write * SLOT_BYTES + field);
   }
@@ -97,7 +122,7 @@ final class WriteLog {
     return slots.getLong(write * SLOT_BYTES + KEY);
   }
 
-  private PagedBytes recordsOf(long write) {
+  private SpillableBytes recordsOf(long write) {
     return write < open ? committed : staged;
   }
 
@@ -136,7 +161,7 @@ final class WriteLog {
 
   private void rehash(long count) {
     buckets.clear();
-    buckets = PagedBytes.zeros(pool, spill, count * Long.BYTES);
+    buckets = PagedBytes.zeros(pool, count * Long.BYTES);
     bucketCount = count;
     for (long write = first; write < end; write++) {
       link(write);
@@ -172,6 +197,8 @@ final class WriteLog {
    */
   List<Batch> commit(List<byte[]> logged) {
     var batches = new ArrayList<Batch>();
+    // The held batches give their room up as they are committed.
+    isFileFull &= heldSizes.isEmpty();
     for (int size : heldSizes) {
       var batch = held.read(held.first(), size);
       held.release(held.first() + size);
@@ -189,6 +216,7 @@ final class WriteLog {
     int length = batch.length;
     long start = committed.append(length);
     committed.write(start, batch);
+    spillCommitted();
     for (var record = new RecordPacker.Cursor(batch); open < end && record.next(); ) {
       boolean isOwn =
           record.keyBytes == field(open, KEY_BYTES)
@@ -199,11 +227,16 @@ final class WriteLog {
     return new Batch(length, () -> committed.read(start, length));
   }
 
+  private void spillCommitted() {
+    isFileFull = isFileFull || (isSpilling && !committed.spill());
+  }
+
   private void endTransaction() {
     staged.clear();
     held.clear();
     heldSizes.clear();
-    spill.stop();
+    isSpilling = false;
+    isFileFull = false;
   }
 
   private void commitWrite(long keyAddress) {
@@ -214,6 +247,7 @@ final class WriteLog {
     int length = field(open, KEY_BYTES) + Math.max(0, field(open, VALUE_BYTES));
     long copy = committed.append(length);
     committed.write(copy, staged.read(keyAddress(open), length));
+    spillCommitted();
     return copy;
   }
 
@@ -237,9 +271,7 @@ final class WriteLog {
       count /= 2;
     }
     first = write;
-    // The buckets alone must not keep a spill file.
-    if (count < bucketCount
-        || (spill.sizeBytes() > 0 && spill.sizeBytes() <= buckets.sizeBytes())) {
+    if (count < bucketCount) {
       rehash(count);
     }
   }

@@ -6,7 +6,8 @@ import java.nio.file.Path;
 
 /**
  * Gives RocksDB and Tidemark the same memory in all. RocksDB has it in one cache. Tidemark has a
- * quarter in the client, and the rest in its nodes.
+ * quarter in the client, and the rest in its nodes. Its tails get no file, whose page cache would
+ * be more memory.
  */
 record EqualMemory(long totalBytes, int nodeCount) {
   /** How many times the memory a benchmark's state is. */
@@ -38,7 +39,7 @@ record EqualMemory(long totalBytes, int nodeCount) {
 
   String properties(StoreEngine engine) {
     return engine == StoreEngine.TIDEMARK
-        ? "tidemark.memory.bytes=" + clientBytes()
+        ? "tidemark.tail.file.bytes=0 tidemark.memory.bytes=" + clientBytes()
         : "rocksdb.config.setter=%s %s=%d"
             .formatted(BoundedRocksDb.class.getName(), BoundedRocksDb.MEMORY_BYTES, totalBytes);
   }

@@ -12,6 +12,7 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.KafkaStreams;
@@ -24,10 +25,14 @@ final class JobInstance {
   static final String DIED = "a thread has died: ";
   static final String WAITS = "reads that waited for a node: ";
   static final String STALLED = "milliseconds with full tails: ";
+  static final String FILE = "the most bytes in the temporary file: ";
   static final String STORE = "store: ";
 
   private static final Set<String> SHOWN_METRICS =
       Set.of("cache-miss-total", "read-wait-ms-total", "prefetch-total", "prefetch-used-total");
+
+  private static final long SAMPLE_MS = 250;
+  private static final LongAccumulator MOST_FILE_BYTES = new LongAccumulator(Math::max, 0);
 
   private JobInstance() {}
 
@@ -119,6 +124,10 @@ final class JobInstance {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> close(streams)));
     streams.setGlobalStateRestoreListener(RecordingProcessor.RESTORES);
     streams.start();
+    while (operator.isPresent()) {
+      Thread.sleep(SAMPLE_MS);
+      metric(streams, "worker-file-bytes").forEach(MOST_FILE_BYTES::accumulate);
+    }
     new CountDownLatch(1).await();
   }
 
@@ -132,6 +141,7 @@ final class JobInstance {
   private static void close(KafkaStreams streams) {
     System.out.println(WAITS + metric(streams, "cache-miss-total").sum());
     System.out.println(STALLED + metric(streams, "blocked-ms-total").max().orElse(0));
+    System.out.println(FILE + MOST_FILE_BYTES);
     var byStore = new TreeMap<String, Map<String, Long>>();
     streams
         .metrics()

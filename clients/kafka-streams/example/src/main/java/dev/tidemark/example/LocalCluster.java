@@ -36,12 +36,12 @@ final class LocalCluster extends ProcessGroup {
       return new Plan(SMALL_JVM, SMALL_JVM, brokerCount, broker, "", 3, node);
     }
 
-    /** Object storage is as slow as in lab/bench/README.md. */
+    /** By default, object storage is as slow as in lab/bench/README.md. */
     static Plan timed(Options options, String node) {
       String java = options.find("java").orElse(TIMED_JVM);
       String flags = options.find("node").orElse(node);
-      return new Plan(
-          java, "-Xmx1g", 1, "", "--latency 20ms..200ms", timedNodeCount(options), flags);
+      String s3 = "--latency " + options.find("storage-latency").orElse("20ms..200ms");
+      return new Plan(java, "-Xmx1g", 1, "", s3, timedNodeCount(options), flags);
     }
 
     /** With two nodes, each partition has a standby. */

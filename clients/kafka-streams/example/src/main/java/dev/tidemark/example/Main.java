@@ -22,7 +22,7 @@ public final class Main {
           Times the job on RocksDB and on Tidemark.
       operators [--jobs NAME,...] [--megabytes 32] [--round-trip-us 1000] [--seed N]
                 [--stores yes|no] [--equal-megabytes N] [--state-megabytes N] [--timed-percent 150]
-                [--node-count 2] [--remote-dir DIR]
+                [--node-count 2] [--remote-dir DIR] [--storage-latency 20ms..200ms]
           Times each kind of stateful job on tuned RocksDB and on Tidemark, with state of four
           times the client's --megabytes or more, and compares their output. --stores prints
           how much each store waited. With --equal-megabytes, both have that much memory in all

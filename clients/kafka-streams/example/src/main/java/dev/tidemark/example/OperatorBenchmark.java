@@ -26,8 +26,8 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 final class OperatorBenchmark {
   private static final String HEAD =
       """
-                         thousands of events/s         CPU for each event, us      waits for  tails
-      job                RocksDB Tidemark  ratio   RocksDB Tidemark and nodes   1,000 events   full  output
+                         thousands of events/s         CPU for each event, us      waits for  tails  file,
+      job                RocksDB Tidemark  ratio   RocksDB Tidemark and nodes   1,000 events   full    MiB  output
       """;
 
   /** Unless memory is equal. RocksDB then has far more than the state needs. */
@@ -51,9 +51,10 @@ final class OperatorBenchmark {
       double nodesCpu,
       double waits,
       double stalled,
+      double fileBytes,
       List<Long> output) {
     static final Run NONE =
-        new Run(Double.NaN, Double.NaN, Double.NaN, Double.NaN, Double.NaN, null);
+        new Run(Double.NaN, Double.NaN, Double.NaN, Double.NaN, Double.NaN, Double.NaN, null);
   }
 
   private record Reading(long nanos, long events, Duration instanceCpu, Duration nodesCpu) {}
@@ -83,6 +84,7 @@ final class OperatorBenchmark {
             "state-megabytes",
             "timed-percent",
             "round-trip-us",
+            "storage-latency",
             "seed",
             "stores",
             "only",
@@ -127,7 +129,7 @@ final class OperatorBenchmark {
     boolean isCompared = local.output != null && remote.output != null;
     boolean isSame = isCompared && local.output.equals(remote.output) && local.output.get(0) > 0;
     System.out.printf(
-        "%-18s %7.1f %8.1f %6.2f %9.1f %8.1f %9.1f %14.1f %5.0f%%  %s%n",
+        "%-18s %7.1f %8.1f %6.2f %9.1f %8.1f %9.1f %14.1f %5.0f%% %6.0f  %s%n",
         job.name() + (job.isOptIn() ? " *" : ""),
         local.perSecond / 1e3,
         remote.perSecond / 1e3,
@@ -137,6 +139,7 @@ final class OperatorBenchmark {
         remote.nodesCpu,
         remote.waits * 1e3,
         remote.stalled * 100,
+        remote.fileBytes / (1 << 20),
         isSame ? "same " + local.output.get(0) + " keys" : isCompared ? "DIFFERS" : "");
     return isSame || !isCompared;
   }
@@ -213,6 +216,7 @@ final class OperatorBenchmark {
         to.nodesCpu.minus(from.nodesCpu).toNanos() / 1e3 / count,
         Double.parseDouble(instance.await(JobInstance.WAITS)) / to.events,
         Double.parseDouble(instance.await(JobInstance.STALLED)) * 1e6 / (to.nanos - startedNanos),
+        Double.parseDouble(instance.await(JobInstance.FILE)),
         digest(FraudTopology.output(name)));
   }
 

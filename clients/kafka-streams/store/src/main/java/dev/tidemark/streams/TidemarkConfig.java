@@ -39,6 +39,7 @@ public final class TidemarkConfig extends AbstractConfig {
   public static final String NODES = ClientConfig.NODES;
   public static final String ZONE = InstanceZone.SETTING;
   public static final String MEMORY_BYTES = JobSettings.MEMORY_BYTES;
+  public static final String TAIL_FILE_BYTES = "tidemark.tail.file.bytes";
   public static final String PREFETCH = JobSettings.PREFETCH;
 
   /**
@@ -92,6 +93,12 @@ public final class TidemarkConfig extends AbstractConfig {
 
   private static final long HEAP_SHARE_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
+  /** By default, the tails' file has up to 8 times the memory. */
+  private static final int TAIL_FILE_PER_MEMORY = 8;
+
+  /** An instance that would get more has memory for seconds of writes, and gains little. */
+  private static final long MAX_DEFAULT_TAIL_FILE_BYTES = 1 << 30;
+
   private static final ConfigDef DEFINITIONS =
       new ConfigDef()
           .define(NODES, Type.LIST, HIGH, "The addresses of any nodes.")
@@ -103,6 +110,8 @@ public final class TidemarkConfig extends AbstractConfig {
               atLeast(1 << 16),
               HIGH,
               "Direct memory for all caches and tails.")
+          .define(
+              TAIL_FILE_BYTES, Type.LONG, null, LOW, "How much of the tails may wait in a file.")
           .define(PREFETCH, Type.BOOLEAN, true, LOW, "Fetch rows for polled records ahead.")
           .define(PREFETCH_KEYS, Type.CLASS, null, LOW, "Names keys that cannot be learnt.")
           .define(
@@ -248,6 +257,7 @@ public final class TidemarkConfig extends AbstractConfig {
         getBoolean(PREFETCH),
         (Topology) originals().get(REHEARSED_TOPOLOGY),
         Path.of(streamsOrDefault(StreamsConfig.STATE_DIR_CONFIG), job),
+        tailFileBytes(),
         wipesFolders(),
         getList(ALLOW_UNLOGGED_LOSS));
   }
@@ -256,6 +266,15 @@ public final class TidemarkConfig extends AbstractConfig {
   BiFunction<String, ConsumerRecord<byte[], byte[]>, List<byte[]>> namedKeys() {
     var keys = getConfiguredInstance(PREFETCH_KEYS, PrefetchKeys.class);
     return keys == null ? null : keys::keys;
+  }
+
+  private long tailFileBytes() {
+    Long bytes = getLong(TAIL_FILE_BYTES);
+    if (bytes == null) {
+      return Math.min(TAIL_FILE_PER_MEMORY * client.memoryBytes(), MAX_DEFAULT_TAIL_FILE_BYTES);
+    }
+    atLeast(0).ensureValid(TAIL_FILE_BYTES, bytes);
+    return bytes;
   }
 
   private boolean wipesFolders() {

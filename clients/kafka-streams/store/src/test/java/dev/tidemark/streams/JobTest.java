@@ -387,6 +387,8 @@ class JobTest {
           Map.<String, Object>of(
               TidemarkConfig.MEMORY_BYTES,
               1 << 18,
+              TidemarkConfig.TAIL_FILE_BYTES,
+              0,
               "max.poll.records",
               100,
               "statestore.cache.max.bytes",

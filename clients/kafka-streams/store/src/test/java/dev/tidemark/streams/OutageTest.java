@@ -330,6 +330,7 @@ class OutageTest {
     settings.put("num.stream.threads", threads);
     settings.put("processing.guarantee", guarantee);
     settings.put(TidemarkConfig.MEMORY_BYTES, memoryBytes);
+    settings.put(TidemarkConfig.TAIL_FILE_BYTES, 0);
     var memory = memory();
     var isWriting = new AtomicBoolean();
     var punctuations = new AtomicInteger();
@@ -410,6 +411,7 @@ class OutageTest {
     createTopics(1);
     settings.put("processing.guarantee", guarantee);
     settings.put(TidemarkConfig.MEMORY_BYTES, memoryBytes);
+    settings.put(TidemarkConfig.TAIL_FILE_BYTES, memoryBytes / 4);
     settings.put("commit.interval.ms", 1000);
     IntStream.range(0, records).forEach(at -> send(0, valueBytes));
     try (var instance = start()) {
@@ -446,6 +448,7 @@ class OutageTest {
     createTopics(threads);
     settings.put("processing.guarantee", guarantee);
     settings.put(TidemarkConfig.MEMORY_BYTES, memoryBytes);
+    settings.put(TidemarkConfig.TAIL_FILE_BYTES, memoryBytes / 4);
     settings.put("num.stream.threads", threads);
     settings.put("commit.interval.ms", writer.equals("commits") ? 0 : 1000);
     var isWriting = new AtomicBoolean();
@@ -523,6 +526,7 @@ class OutageTest {
     }
     writer.commitTransaction();
     settings.putAll(Map.of(TidemarkConfig.NODES, node, TidemarkConfig.MEMORY_BYTES, 1 << 18));
+    settings.put(TidemarkConfig.TAIL_FILE_BYTES, 0);
     try (var thread = new FakeStreamThread(job, log, settings)) {
       var supplier = TidemarkStores.persistentKeyValueStore("s");
       var store = Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String()).build();

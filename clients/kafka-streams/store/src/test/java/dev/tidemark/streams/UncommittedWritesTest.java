@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.client.SpillFiles;
 import dev.tidemark.streams.thread.ThreadContext;
 import dev.tidemark.streams.thread.WriteLimiter;
 import java.io.IOException;
@@ -21,14 +22,15 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.serialization.Serdes;
-import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.streams.KeyValue;
 import org.apache.kafka.streams.errors.StreamsException;
+import org.apache.kafka.streams.errors.TaskMigratedException;
 import org.apache.kafka.streams.state.KeyValueStore;
 import org.apache.kafka.streams.state.Stores;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,6 +41,8 @@ class UncommittedWritesTest {
 
   /** They are on the heap twice, and may have a quarter of the memory. */
   private static final int MOST_OPEN_WRITES = MEMORY_BYTES / 8 / VALUE_BYTES + 2;
+
+  @TempDir Path stateDir;
 
   private final String job = DevCluster.newJob();
   private final String in = job + "-in";
@@ -113,7 +117,11 @@ class UncommittedWritesTest {
 
   private FakeStreamThread fakeThread(boolean transactional) {
     var log = new MemoryChangelog(transactional);
-    var thread = new FakeStreamThread(job, log, Map.of(TidemarkConfig.MEMORY_BYTES, MEMORY_BYTES));
+    var thread =
+        new FakeStreamThread(
+            job,
+            log,
+            Map.of(TidemarkConfig.MEMORY_BYTES, MEMORY_BYTES, "state.dir", stateDir.toString()));
     thread.threadContext.worker.maxOpenBytes = MEMORY_BYTES;
     return thread;
   }
@@ -145,18 +153,8 @@ class UncommittedWritesTest {
     }
   }
 
-  private static long spillFiles() throws IOException {
-    try (var open = Files.list(Path.of("/proc/self/fd"))) {
-      return open.filter(UncommittedWritesTest::isSpillFile).count();
-    }
-  }
-
-  private static boolean isSpillFile(Path descriptor) {
-    try {
-      return Files.readSymbolicLink(descriptor).toString().contains("tidemark-writes-");
-    } catch (IOException closedMeanwhile) {
-      return false;
-    }
+  private static void awaitNoFile(Path folder) {
+    DevCluster.await("the file's end", () -> SpillFiles.in(folder).isEmpty());
   }
 
   @Test
@@ -165,23 +163,45 @@ class UncommittedWritesTest {
     try (var thread = fakeThread(true);
         var next = thread.next()) {
       var store = thread.start(newStore());
-      long earlier = spillFiles();
+      var folder = thread.threadContext.worker.settings.stateFolder();
       IntStream.range(100, 500).forEach(at -> store.put("k" + at, filled(at)));
       IntStream.range(10, 50).forEach(at -> store.delete("k" + at + "0"));
       assertRows(store, 101, 500);
-      assertEquals(earlier + 1, spillFiles());
+      assertTrue(SpillFiles.in(folder).isPresent());
       thread.commit();
       assertRows(store, 101, 500);
       long usedBytes = thread.threadContext.worker.client.memory().usedBytes();
       assertTrue(usedBytes <= MEMORY_BYTES, usedBytes + " bytes");
       DevCluster.flushAndEvict(thread.partition());
-      assertEquals(earlier, spillFiles());
+      awaitNoFile(folder);
       assertRows(store, 101, 500);
 
       IntStream.range(100, 500).forEach(at -> store.put("k" + at, filled(0)));
       thread.producer.abortTransaction();
-      assertEquals(earlier, spillFiles());
+      awaitNoFile(folder);
       assertRows(next.start(newStore()), 101, 500);
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void ifTheDiskLosesThatFileTheTaskStartsAgainFromItsLastCommit() throws IOException {
+    try (var thread = fakeThread(true);
+        var next = thread.next()) {
+      var store = thread.start(newStore());
+      store.put("saved", new byte[1]);
+      thread.commit();
+      IntStream.range(100, 500).forEach(at -> store.put("k" + at, filled(at)));
+      SpillFiles.erase(thread.threadContext.worker.settings.stateFolder());
+      assertThrows(
+          TaskMigratedException.class,
+          () ->
+              IntStream.range(100, 500)
+                  .forEach(at -> assertArrayEquals(filled(at), store.get("k" + at))));
+      thread.producer.abortTransaction();
+      var reopened = next.start(newStore());
+      assertEquals(1, reopened.get("saved").length);
+      assertNull(reopened.get("k100"));
     }
   }
 
@@ -192,9 +212,7 @@ class UncommittedWritesTest {
       var store = thread.start(newStore());
       store.put("saved", new byte[1]);
       thread.commit();
-      var folder = thread.ownership().context.stateDir();
-      Utils.delete(folder);
-      Files.createFile(folder.toPath());
+      Files.createFile(thread.threadContext.worker.settings.stateFolder());
       var thrown = assertThrows(StreamsException.class, () -> putMany(store));
       UnsupportedSettingsTest.assertSays("more than a transaction can hold", thrown);
       assertThrows(KafkaException.class, thread::commit);

@@ -13,7 +13,6 @@ import dev.tidemark.streams.fencing.InputHeader;
 import dev.tidemark.streams.fencing.WriterHeader;
 import dev.tidemark.streams.fencing.ZombieRecords;
 import dev.tidemark.streams.rows.RowLayout;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -77,8 +76,8 @@ public final class SegmentCommitter {
   }
 
   /** See {@link Partition#spill}. */
-  public boolean spill(Path folder) {
-    return partition.spill(folder, sent);
+  public boolean spill() {
+    return partition.spill(sent);
   }
 
   /** Whether each put of the open transaction has been sent to the changelog. */

@@ -19,6 +19,7 @@ import org.apache.kafka.streams.Topology;
  *     refused if it does harm
  * @param rehearsed null unless the job has opted in to rehearsals
  * @param stateFolder has a folder for each task
+ * @param tailFileBytes how much of the tails may wait in a temporary file there
  * @param wipesFolders whether Streams deletes a task's folder when it cannot tell that all in it is
  *     committed
  * @param acceptedLoss the stores with logging off whose rows the job can do without
@@ -36,6 +37,7 @@ public record JobSettings(
     boolean prefetches,
     Topology rehearsed,
     Path stateFolder,
+    long tailFileBytes,
     boolean wipesFolders,
     List<String> acceptedLoss) {
   // The properties that errors and warnings name.

@@ -44,13 +44,14 @@ public record StoreMetrics(
         "All stores' memory",
         threadContext.worker.client.memory()::usedBytes);
     var worker = threadContext.worker;
+    gauges.add("worker-file-bytes", "All stores' temporary file", worker.client::spillFileBytes);
     gauges.add("node-bytes-total", "All stores' traffic with nodes", worker.client::nodeBytes);
     gauges.add(
         "cross-zone-bytes-total",
         "That with nodes of other zones",
         () -> worker.client.crossZoneBytes(worker.settings.zone()));
     gauges.addOwned("cache-bytes", "Rows in memory", Partition::cacheBytes);
-    gauges.addOwned("tail-bytes", "Memory that waits for a flush", Partition::tailBytes);
+    gauges.addOwned("tail-bytes", "Writes that wait for a flush", Partition::tailBytes);
     gauges.addOwned("committed-offset", "In the changelog", owned -> owned.offsets().committed());
     gauges.addOwned("applied-offset", "At the primary", owned -> owned.offsets().applied());
     gauges.addOwned(

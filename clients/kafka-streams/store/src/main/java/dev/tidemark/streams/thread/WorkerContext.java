@@ -6,6 +6,7 @@ import static dev.tidemark.streams.thread.Constants.OPEN_WRITES_HEAP_BYTES;
 import dev.tidemark.client.Client;
 import dev.tidemark.client.DaemonThreads;
 import dev.tidemark.client.Partition;
+import dev.tidemark.client.SpillConfig;
 import dev.tidemark.streams.changelog.ChangelogAccess;
 import dev.tidemark.streams.changelog.Changelogs;
 import dev.tidemark.streams.config.JobSettings;
@@ -57,7 +58,11 @@ public final class WorkerContext implements AutoCloseable {
    */
   public WorkerContext(JobSettings settings, Changelogs log, BooleanSupplier retries) {
     this.settings = settings;
-    client = new Client(settings.client(), retries);
+    client =
+        new Client(
+            settings.client(),
+            retries,
+            new SpillConfig(settings.stateFolder(), settings.tailFileBytes()));
     changelogs = new ChangelogAccess(client, log, settings, () -> new PollDeadline(settings));
 
     writeMemoryBytes = Math.min(settings.client().memoryBytes(), MAX_OPEN_WRITES_HEAP_BYTES);

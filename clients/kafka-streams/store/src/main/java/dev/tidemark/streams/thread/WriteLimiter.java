@@ -149,8 +149,7 @@ public final class WriteLimiter implements ThreadListener {
   }
 
   private void spill(StoreOwnership store, Partition partition) {
-    var folder = store.context.stateDir().toPath();
-    if (store.feeder().commits.spill(folder)) {
+    if (store.feeder().commits.spill()) {
       spilling.add(store);
     } else {
       spilling.remove(store);
@@ -159,10 +158,10 @@ public final class WriteLimiter implements ThreadListener {
       throw tooLarge(
           "one record, one call of a punctuator or one flush of the record cache writes more than"
               + " a transaction can hold without room in "
-              + folder);
+              + worker.settings.stateFolder());
     }
-    if (partition.orderBytes() > worker.maxOpenBytes) {
-      throw tooLarge("a range must sort all that its transaction has written");
+    if (partition.unspillableBytes() > worker.maxOpenBytes) {
+      throw tooLarge("one transaction has too many writes to index or to sort");
     }
   }
 
