@@ -185,6 +185,11 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
               config.client.timeout());
       contexts = new StreamThreads(config, log);
       contexts.worker.unloggedSubtopologies = settings.wipesFolders() ? unlogged : Set.of();
+      // Without transactions a move repeats input, and a store with logging off stays behind.
+      contexts.worker.mayShortenSession =
+          settings.transactional()
+              && unlogged.isEmpty()
+              && !consumerConfig.containsKey(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG);
       var topology = TopologyInternals.ofConsumer(consumerConfig);
       moves = topology == null ? null : new StoreMoves(contexts.worker, topology, stores);
       if (topology != null) {

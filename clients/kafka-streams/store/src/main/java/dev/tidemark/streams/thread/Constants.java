@@ -54,5 +54,14 @@ public final class Constants {
    */
   static final long TURN_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /**
+   * The session timeout of a job that names none. A shorter one would gain little, since by default
+   * a lost instance's transaction stays open for as long.
+   */
+  static final int SHORT_SESSION_MS = 10_000;
+
+  /** It is longer for a job whose heartbeats are rare. Kafka advises this ratio. */
+  static final int HEARTBEATS_PER_SESSION = 3;
+
   private Constants() {}
 }

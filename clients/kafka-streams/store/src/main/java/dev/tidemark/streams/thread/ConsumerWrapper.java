@@ -17,6 +17,7 @@ import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InvalidSessionTimeoutException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 
@@ -32,6 +33,7 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
   private final TaskHolds holds;
   private final InputProgress progress;
   private final InputTurns turns;
+  private final ShortSession session;
   private Runnable onClose;
 
   /** Paused by this for the present poll, and not by Streams. */
@@ -47,6 +49,7 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
     holds = threadContext.listener(TaskHolds.class);
     progress = new InputProgress(inner, threadContext.worker.changelogs.log);
     turns = threadContext.listener(InputTurns.class);
+    session = new ShortSession(inner, threadContext.worker);
     threadContext.consumer = inner;
   }
 
@@ -214,6 +217,9 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
     } catch (UnknownMemberIdException e) {
       // With group.protocol=streams, a fenced member has asked for its offsets. Streams would end
       // the thread, though the consumer is about to give its tasks up and join again.
+      return ConsumerRecords.empty();
+    } catch (InvalidSessionTimeoutException e) {
+      session.noteRefused(e);
       return ConsumerRecords.empty();
     } finally {
       if (!pausedByUs.isEmpty()) {

@@ -44,6 +44,9 @@ public final class WorkerContext implements AutoCloseable {
   /** Those of {@code UnloggedStores}, if Streams would erase them. */
   public volatile Set<Integer> unloggedSubtopologies = Set.of();
 
+  /** The job names no session timeout, and a task that moves by mistake costs it only time. */
+  public volatile boolean mayShortenSession;
+
   /** The partitions that have a {@code TimeScan}, which share its memory. */
   public final Set<Partition> indexed = ConcurrentHashMap.newKeySet();
 
