@@ -17,6 +17,7 @@ import dev.tidemark.client.Wire;
 import dev.tidemark.streams.changelog.LogCoverage;
 import dev.tidemark.streams.changelog.RetentionCheckpoint;
 import dev.tidemark.streams.changelog.StoreOpener;
+import dev.tidemark.streams.changelog.TaskInputs;
 import dev.tidemark.streams.rows.RowLayout;
 import dev.tidemark.streams.rows.StoreSpec;
 import java.nio.ByteBuffer;
@@ -263,7 +264,7 @@ class AutomaticDropTest {
                 spec,
                 id,
                 CHANGELOG,
-                Set.of(),
+                new TaskInputs(Set.of()),
                 () -> true,
                 new PartitionCounters())
             .run();
@@ -301,7 +302,7 @@ class AutomaticDropTest {
                 spec,
                 id,
                 CHANGELOG,
-                Set.of(),
+                new TaskInputs(Set.of()),
                 () -> true,
                 new PartitionCounters())
             .run();
@@ -349,7 +350,7 @@ class AutomaticDropTest {
                 spec,
                 id,
                 CHANGELOG,
-                Set.of(),
+                new TaskInputs(Set.of()),
                 () -> true,
                 new PartitionCounters())
             .run();
@@ -374,7 +375,13 @@ class AutomaticDropTest {
     worker.client.dropAsOwner(id, epoch, 0);
     var spec = new StoreSpec("s", RowLayout.KEY_VALUE, false, 0);
     new StoreOpener(
-            worker.changelogs, spec, id, CHANGELOG, Set.of(), () -> true, new PartitionCounters())
+            worker.changelogs,
+            spec,
+            id,
+            CHANGELOG,
+            new TaskInputs(Set.of()),
+            () -> true,
+            new PartitionCounters())
         .run()
         .partition
         .close();
@@ -452,7 +459,7 @@ class AutomaticDropTest {
             spec,
             id,
             CHANGELOG,
-            Set.of(),
+            new TaskInputs(Set.of()),
             isOwner,
             new PartitionCounters());
     assertEquals(Failure.Kind.FENCED, assertThrows(Failure.class, zombie::run).kind());

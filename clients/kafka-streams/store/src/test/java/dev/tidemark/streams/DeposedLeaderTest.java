@@ -9,6 +9,7 @@ import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Wire;
 import dev.tidemark.streams.changelog.CommittedEnds;
 import dev.tidemark.streams.changelog.StoreOpener;
+import dev.tidemark.streams.changelog.TaskInputs;
 import dev.tidemark.streams.internals.ForwardingProxy;
 import dev.tidemark.streams.thread.ThreadContext;
 import java.lang.reflect.Method;
@@ -275,7 +276,7 @@ class DeposedLeaderTest {
               owner.spec,
               id,
               owner.changelog,
-              Set.copyOf(inputs),
+              new TaskInputs(Set.copyOf(inputs)),
               () -> true,
               new PartitionCounters());
       log.setStaleAnswers(1);

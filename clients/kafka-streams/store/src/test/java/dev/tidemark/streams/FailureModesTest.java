@@ -11,6 +11,7 @@ import dev.tidemark.client.Failure;
 import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Wire;
 import dev.tidemark.streams.changelog.StoreOpener;
+import dev.tidemark.streams.changelog.TaskInputs;
 import dev.tidemark.streams.rows.RowLayout;
 import dev.tidemark.streams.rows.StoreSpec;
 import dev.tidemark.streams.thread.ConsumerWrapper;
@@ -322,7 +323,7 @@ class FailureModesTest {
             spec,
             id,
             null,
-            Set.of(),
+            new TaskInputs(Set.of()),
             () -> log.hasMember(zombie.threadContext.member),
             new PartitionCounters());
     assertEquals(Failure.Kind.FENCED, assertThrows(Failure.class, opening::run).kind());

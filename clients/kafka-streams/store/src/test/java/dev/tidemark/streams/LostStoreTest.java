@@ -12,6 +12,7 @@ import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Wire;
 import dev.tidemark.streams.changelog.CommittedEnds;
 import dev.tidemark.streams.changelog.StoreOpener;
+import dev.tidemark.streams.changelog.TaskInputs;
 import dev.tidemark.streams.changelog.TopicSettings;
 import dev.tidemark.streams.rows.RowLayout;
 import dev.tidemark.streams.rows.StoreSpec;
@@ -152,7 +153,7 @@ class LostStoreTest {
         new StoreSpec("s", RowLayout.KEY_VALUE, false, 0),
         id,
         new TopicPartition("t", 0),
-        log.inputOffsets.keySet(),
+        new TaskInputs(log.inputOffsets.keySet()),
         () -> true,
         new PartitionCounters());
   }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -321,6 +322,11 @@ public final class MemoryChangelog implements Changelogs {
   @Override
   public boolean hasRetention(String topic) {
     return hasRetention;
+  }
+
+  @Override
+  public List<OffsetAndMetadata> offsetsOf(Set<TopicPartition> inputs) {
+    return inputs.stream().filter(inputOffsets::containsKey).map(inputOffsets::get).toList();
   }
 
   @Override

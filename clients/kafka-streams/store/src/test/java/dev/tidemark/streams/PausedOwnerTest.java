@@ -13,6 +13,7 @@ import dev.tidemark.client.Wire;
 import dev.tidemark.streams.changelog.GapCheck;
 import dev.tidemark.streams.changelog.SegmentFeeder;
 import dev.tidemark.streams.changelog.StoreOpener;
+import dev.tidemark.streams.changelog.TaskInputs;
 import dev.tidemark.streams.rows.RowLayout;
 import dev.tidemark.streams.rows.StoreSpec;
 import java.time.Duration;
@@ -91,7 +92,7 @@ class PausedOwnerTest {
                 spec,
                 id,
                 CHANGELOG,
-                Set.of(),
+                new TaskInputs(Set.of()),
                 () -> true,
                 new PartitionCounters())
             .run();

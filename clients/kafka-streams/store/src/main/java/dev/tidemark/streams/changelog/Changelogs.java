@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletionStage;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -141,6 +142,9 @@ public interface Changelogs extends AutoCloseable {
   default Map<TopicPartition, OffsetAndMetadata> inputOffsets() {
     return Map.of();
   }
+
+  /** Those of these {@code inputs} that have one. A large group's would be megabytes. */
+  List<OffsetAndMetadata> offsetsOf(Set<TopicPartition> inputs);
 
   /** Those that may be of the task of {@code changelog}, whose inputs have its partition number. */
   default List<OffsetAndMetadata> inputOffsets(TopicPartition changelog) {

@@ -5,22 +5,15 @@ import dev.tidemark.client.Failure.Kind;
 import dev.tidemark.client.Wire;
 import dev.tidemark.streams.changelog.Changelogs.Extent;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 
 /**
  * A changelog's extent for an open. A leader that is cut off from Kafka's controller gives an old
  * end. Unless the {@link StartCheck} will show that, each replica is asked for its leader's.
- *
- * @param inputs those of the store's task
  */
 record ConfirmedExtent(
-    ChangelogAccess access,
-    Wire.Partition id,
-    TopicPartition changelog,
-    Set<TopicPartition> inputs) {
+    ChangelogAccess access, Wire.Partition id, TopicPartition changelog, TaskInputs inputs) {
   /** One of them may be the deposed leader. */
   private static final int LEAST_ANSWERS = 2;
 
@@ -47,9 +40,8 @@ record ConfirmedExtent(
 
   /** An input's offset that does not name the store may be RocksDB's, and later than the others. */
   private boolean isEndCommitted() {
-    var offsets = access.log.inputOffsets();
+    var ofTask = inputs.committed(access.log, changelog);
     var store = access.client.describeFromMemory(id);
-    var ofTask = inputs.stream().map(offsets::get).filter(Objects::nonNull).toList();
     return !ofTask.isEmpty()
         && ofTask.stream().allMatch(it -> CommittedEnds.names(List.of(it), store));
   }

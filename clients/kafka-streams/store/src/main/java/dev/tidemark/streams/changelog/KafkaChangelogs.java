@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -449,6 +450,17 @@ public final class KafkaChangelogs implements Changelogs {
   }
 
   @Override
+  public List<OffsetAndMetadata> offsetsOf(Set<TopicPartition> inputs) {
+    return awaitGroup(offsets(job, inputs)).values().stream().filter(Objects::nonNull).toList();
+  }
+
+  private KafkaFuture<Map<TopicPartition, OffsetAndMetadata>> offsets(
+      String group, Set<TopicPartition> partitions) {
+    var only = new ListConsumerGroupOffsetsSpec().topicPartitions(partitions);
+    return admin.listConsumerGroupOffsets(Map.of(group, only)).partitionsToOffsetAndMetadata();
+  }
+
+  @Override
   public List<RetentionCheckpoint> checkpoints(TopicPartition changelog) {
     return load(changelog).checkpoints();
   }
@@ -469,10 +481,8 @@ public final class KafkaChangelogs implements Changelogs {
   }
 
   private SavedNotes load(TopicPartition changelog) {
-    var only = new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(changelog));
-    var offsets = admin.listConsumerGroupOffsets(Map.of(checkpointGroup, only));
-    return SavedNotes.parse(
-        awaitCheckpoints(offsets.partitionsToOffsetAndMetadata()).get(changelog));
+    var offsets = awaitCheckpoints(offsets(checkpointGroup, Set.of(changelog)));
+    return SavedNotes.parse(offsets.get(changelog));
   }
 
   private void save(TopicPartition changelog, SavedNotes notes) {

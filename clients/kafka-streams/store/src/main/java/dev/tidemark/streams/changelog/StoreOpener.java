@@ -17,7 +17,6 @@ import dev.tidemark.streams.rows.StoreSpec;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -33,7 +32,7 @@ public record StoreOpener(
     StoreSpec spec,
     Wire.Partition id,
     TopicPartition changelog,
-    Set<TopicPartition> inputs,
+    TaskInputs inputs,
     BooleanSupplier isOwner,
     PartitionCounters counters) {
   private static final Logger LOG = LoggerFactory.getLogger(StoreOpener.class);
@@ -101,7 +100,7 @@ public record StoreOpener(
     if (imported && !canResumeImport(found, extent)) {
       return null;
     }
-    new LostStore(access, spec, changelog, inputs, extent).check(id, found);
+    new LostStore(access, spec, changelog, inputs.partitions, extent).check(id, found);
     boolean fits = found.getExists() && spec.accepts(found.getSettings());
     var open = Wire.Open.newBuilder().setPartition(id);
     open.setLogStart(extent.start()).setLogEnd(extent.end());

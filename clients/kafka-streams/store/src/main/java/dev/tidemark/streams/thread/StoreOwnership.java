@@ -13,6 +13,7 @@ import dev.tidemark.client.Wire;
 import dev.tidemark.streams.changelog.CommittedEnds;
 import dev.tidemark.streams.changelog.SegmentFeeder;
 import dev.tidemark.streams.changelog.StoreOpener;
+import dev.tidemark.streams.changelog.TaskInputs;
 import dev.tidemark.streams.internals.DslCalls;
 import dev.tidemark.streams.internals.RecordBuffers;
 import dev.tidemark.streams.internals.StreamsVersion;
@@ -80,6 +81,7 @@ public final class StoreOwnership {
   private volatile CompletableFuture<SegmentFeeder> opening;
 
   private volatile long openingSince;
+  private volatile TaskInputs inputs;
 
   /** The outcome of {@link #opening}, once it has been waited for. */
   private volatile SegmentFeeder feeder;
@@ -207,16 +209,25 @@ public final class StoreOwnership {
             threadContext.worker.changelogs.log.hasMember(member)
                 && !attempt.isCompletedExceptionally()
                 && isActive();
-    var inputs =
-        TaskInternals.of(context)
-            .map(it -> Set.copyOf(it.task().inputPartitions()))
-            .orElse(Set.of());
+    inputs = inputsOfOpensUnderWay();
     var plan =
         new StoreOpener(
             threadContext.worker.changelogs, spec, id, changelog, inputs, isOwner, counters);
     openingSince = System.nanoTime();
     opening = attempt;
     threadContext.worker.opener.execute(() -> run(plan, member, catchUpTo, attempt));
+  }
+
+  /** Offsets that were read before the task last came here would be stale. */
+  private TaskInputs inputsOfOpensUnderWay() {
+    for (var other : threadContext.stores.all()) {
+      var attempt = other.opening;
+      if (other.context == context && attempt != null && !attempt.isDone()) {
+        return other.inputs;
+      }
+    }
+    var task = TaskInternals.of(context);
+    return new TaskInputs(task.map(it -> it.task().inputPartitions()).orElse(Set.of()));
   }
 
   private void run(
