@@ -3,6 +3,7 @@ package dev.tidemark.example;
 import dev.tidemark.example.operators.Job;
 import dev.tidemark.example.payments.PaymentsJob;
 import dev.tidemark.example.payments.Workload;
+import dev.tidemark.example.pipeline.Pipeline;
 import dev.tidemark.streams.Tidemark;
 import java.nio.file.Path;
 import java.util.List;
@@ -67,8 +68,11 @@ final class JobInstance {
     props.put(StreamsConfig.DEFAULT_KEY_SERDE_CLASS_CONFIG, Serdes.StringSerde.class);
     props.put(StreamsConfig.DEFAULT_VALUE_SERDE_CLASS_CONFIG, Serdes.StringSerde.class);
     props.put(StreamsConfig.DEFAULT_CLIENT_SUPPLIER_CONFIG, FaultyClientSupplier.class);
-    props.put("session.timeout.ms", "6000");
-    props.put("heartbeat.interval.ms", "500");
+    boolean isPipeline = options.find("topology").filter(Pipeline.NAME::equals).isPresent();
+    if (!isPipeline) {
+      props.put("session.timeout.ms", "6000");
+      props.put("heartbeat.interval.ms", "500");
+    }
     // Before 4.2, only this makes an instance leave its group when it closes.
     props.put("internal.leave.group.on.close", true);
     props.putAll(options.properties());
@@ -109,8 +113,12 @@ final class JobInstance {
                 () ->
                     options
                         .find("topology")
-                        .filter(BasketTopology.NAME::equals)
-                        .map(name -> BasketTopology.topology(job, nodes.isPresent())))
+                        .map(
+                            name ->
+                                isPipeline
+                                    ? Pipeline.topology(
+                                        FraudTopology.output(job), nodes.isPresent())
+                                    : BasketTopology.topology(job, nodes.isPresent())))
             .orElseGet(() -> FraudTopology.topology(job, input, nodes.isPresent(), hasSprees));
     if (nodes.isPresent() && operator.filter(Job::isOptIn).isPresent()) {
       Tidemark.rehearse(props, topology);

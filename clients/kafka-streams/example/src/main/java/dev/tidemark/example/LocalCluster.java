@@ -209,6 +209,13 @@ final class LocalCluster extends ProcessGroup {
         .collect(toMap(it -> it.getKey().partition(), it -> it.getValue().offset()));
   }
 
+  /** The same for a job with several inputs. */
+  Map<TopicPartition, Long> committedOffsets(String job) throws Exception {
+    var offsets = admin.listConsumerGroupOffsets(job).partitionsToOffsetAndMetadata().get();
+    return offsets.entrySet().stream()
+        .collect(toMap(Map.Entry::getKey, it -> it.getValue().offset()));
+  }
+
   /** Where each partition of the topic ends. */
   Map<Integer, Long> ends(String topic) throws Exception {
     var partitions =

@@ -52,6 +52,12 @@ public final class Main {
           Runs a DSL job with Streams' defaults under the audit's faults, while its changelogs
           are compacted and trimmed, and compares its output with RocksDB's. With a list such as
           --on rocksdb,tidemark,rocksdb it is moved to each in turn, and stays for --seconds.
+      pipeline [--cards 100000] [--backlog 100000] [--rate 300] [--events pause,kill,stop]
+               [--pause-seconds 5] [--seed 1] [--broker PROPERTY=VALUE] [--java 'FLAGS']
+               [--node 'FLAGS'] [--dir DIR] [PROPERTY=VALUE...]
+          Runs a fraud pipeline with joins, windows, suppress() and a punctuator through a
+          --backlog of payments, and then at --rate on two instances with default timeouts. Each of
+          --events strikes one of them, and is timed. The output is compared with RocksDB's.
       instance --job NAME --kafka ADDR [--nodes ADDR,...] [--input TOPIC] [PROPERTY=VALUE...]
           Runs one instance of the job: on Tidemark with --nodes, and otherwise on RocksDB.
       broker --dir DIR [--listen ADDR|any] [--also-listen PROTOCOL://ADDR]
@@ -76,6 +82,7 @@ public final class Main {
         case "reader" -> ReaderBenchmark.run(rest);
         case "audit" -> FaultAudit.run(rest);
         case "compare" -> OutputAudit.run(rest);
+        case "pipeline" -> PipelineTrial.run(rest);
         case "instance" -> JobInstance.run(rest);
         case "broker" -> Broker.run(rest);
         case "help", "--help" -> System.out.print(HELP);

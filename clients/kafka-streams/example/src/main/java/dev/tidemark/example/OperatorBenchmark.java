@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -230,7 +229,7 @@ final class OperatorBenchmark {
 
   private Reading read(String name, ChildProcess instance) throws Exception {
     long events =
-        committed(name).entrySet().stream()
+        cluster.committedOffsets(name).entrySet().stream()
             .filter(it -> job.topics().contains(it.getKey().topic()))
             .mapToLong(Map.Entry::getValue)
             .sum();
@@ -240,15 +239,9 @@ final class OperatorBenchmark {
     return new Reading(System.nanoTime(), events, instance.cpu(), cluster.nodesCpu());
   }
 
-  private Map<TopicPartition, Long> committed(String name) throws Exception {
-    var offsets = cluster.admin.listConsumerGroupOffsets(name).partitionsToOffsetAndMetadata();
-    return offsets.get().entrySet().stream()
-        .collect(Collectors.toMap(Map.Entry::getKey, it -> it.getValue().offset()));
-  }
-
   /** Whether only transaction markers, one for each thread, follow what has been committed. */
   private boolean isDrained(String name) throws Exception {
-    var committed = committed(name);
+    var committed = cluster.committedOffsets(name);
     var wanted = new HashMap<TopicPartition, OffsetSpec>();
     committed.keySet().forEach(partition -> wanted.put(partition, OffsetSpec.latest()));
     return cluster.admin.listOffsets(wanted).all().get().entrySet().stream()
