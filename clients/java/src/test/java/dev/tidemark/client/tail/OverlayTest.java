@@ -30,7 +30,8 @@ class OverlayTest {
 
   private static byte[] value(long write) {
     var random = new Random(write);
-    var value = new byte[random.nextInt(300)];
+    // A range ends after a page's bytes, so all 6,000 keys must have less.
+    var value = new byte[random.nextInt(100)];
     random.nextBytes(value);
     return value;
   }
