@@ -33,6 +33,15 @@ final class Constants {
   /** Between two polls, only this many. */
   static final int KEYS_PER_STEP = 256;
 
+  /** A {@link ShortSpan} has at most 1/8 of the retention. For more rows, a scan is as fast. */
+  static final int SHORT_SPANS_PER_RETENTION = 8;
+
+  /** Its rows are on the heap all at once. */
+  static final long MAX_SHORT_SPAN_BYTES = Runtime.getRuntime().maxMemory() / 64;
+
+  /** A scan that passes over fewer rows takes some milliseconds, and is worth no index. */
+  static final int MIN_WASTED_ROWS = 10_000;
+
   /** The read buffer of each sorted run of {@link DueRows}. They share its memory. */
   static final int MIN_RUN_BUFFER_BYTES = 256;
 

@@ -225,9 +225,7 @@ abstract class RemoteTimedStore extends RemoteStore {
 
   private RowIterator scan(Range range, long from, long to, boolean reverse) {
     var layout = spec.layout();
-    var rows =
-        scan(range, reverse)
-            .filter(row -> layout.time(row.key) >= from && layout.time(row.key) <= to);
+    var rows = inKeyOrder(range, from, to, reverse);
     if (!cached) {
       return rows;
     }
@@ -241,6 +239,21 @@ abstract class RemoteTimedStore extends RemoteStore {
         };
     long latest = Math.min(to, read(RowReader::latestTimestamp));
     return new ChangelogOrderIterator(rows, rowsOfKey, layout, reverse, latest);
+  }
+
+  private RowIterator inKeyOrder(Range range, long from, long to, boolean reverse) {
+    var layout = spec.layout();
+    boolean isOfAllKeys =
+        range.end() == null && Arrays.equals(range.start(), layout.loggedKeys().start());
+    // A read in a processor's init may be its only one.
+    if (isOfAllKeys && spec.mayEmitFinal() && isTask() && isRunning()) {
+      var span = new ShortSpan(feeder(), spec, from, to);
+      if (span.isShort()) {
+        return read(rows -> span.rows(() -> rows.range(range, reverse), reverse));
+      }
+    }
+    return scan(range, reverse)
+        .filter(row -> layout.time(row.key) >= from && layout.time(row.key) <= to);
   }
 
   /** For the task: all rows of these times, in the order of {@link RowLayout#timeOrder}. */

@@ -8,6 +8,7 @@ import dev.tidemark.client.RowIterator;
 import dev.tidemark.streams.changelog.SegmentFeeder;
 import dev.tidemark.streams.changelog.TimeIndex;
 import dev.tidemark.streams.rows.IndexRows;
+import dev.tidemark.streams.rows.RowLayout;
 import dev.tidemark.streams.rows.StoreSpec;
 import dev.tidemark.streams.thread.WorkerContext;
 import java.nio.file.Path;
@@ -73,7 +74,7 @@ final class RowsByTime {
               () -> worker.emittedUntil.put(feeder.changelog, FILE_FAILED));
       TimeScan.Source source =
           from < indexedFrom
-              ? () -> pages(spec.layout().loggedKeys())
+              ? () -> pages(partition, spec.layout().loggedKeys())
               : () -> inSteps(indexedKeys(from, until));
       var times = new TimeScan.Times(from, attemptedUntil, until);
       scan = new TimeScan(partition, spec, worker, times, source, disk);
@@ -98,9 +99,14 @@ final class RowsByTime {
         .onClose(scanned::close);
   }
 
-  /** The keys that the index has for these times. Its pages are read as they are needed. */
   private Iterator<byte[]> indexedKeys(long from, long to) {
-    var entries = RowIterator.concat(to < from ? () -> null : pages(IndexRows.between(from, to)));
+    return indexedKeys(partition, spec.layout(), from, to);
+  }
+
+  /** The keys that the index has for these times. Its pages are read as they are needed. */
+  static Iterator<byte[]> indexedKeys(Partition partition, RowLayout layout, long from, long to) {
+    var entries =
+        RowIterator.concat(to < from ? () -> null : pages(partition, IndexRows.between(from, to)));
     return new Iterator<>() {
       @Override
       public boolean hasNext() {
@@ -109,7 +115,7 @@ final class RowsByTime {
 
       @Override
       public byte[] next() {
-        return IndexRows.rowKey(spec.layout(), entries.next().key);
+        return IndexRows.rowKey(layout, entries.next().key);
       }
     };
   }
@@ -125,7 +131,7 @@ final class RowsByTime {
     };
   }
 
-  private Supplier<RowIterator> pages(Range range) {
+  private static Supplier<RowIterator> pages(Partition partition, Range range) {
     var pages = partition.pages(range);
     return () -> {
       var page = pages.next();
