@@ -6,13 +6,15 @@ use std::time::Duration;
 
 /// A read counts as a miss after this long, when object storage would have answered.
 pub(crate) const READ_TIMEOUT: Duration = Duration::from_millis(250);
-/// The queue depth: enough for a disk's full rate. More would fill the device's queue and starve
-/// its writes, and io_uring would start a kernel thread for each read that does not fit.
-pub(crate) const MAX_CONCURRENT_READS: usize = 96;
+/// The queue depth: three quarters of the 256 requests that Linux usually queues for a disk. More would starve
+/// its writes, and io_uring would start a kernel thread for each read that does not fit. See `journal/hot-task.md`.
+pub(crate) const MAX_CONCURRENT_READS: usize = 192;
+/// With this many reads in flight, a read that is slow has probably queued behind others.
+pub(crate) const BUSY_READS: usize = MAX_CONCURRENT_READS / 2;
 /// The length of the queue of the thread pool, and of each ring. Each read there has a permit.
 pub(crate) const MAX_QUEUED_READS: usize = MAX_CONCURRENT_READS;
 /// With this many reads in flight or more, the disk gets none that may prove needless.
-pub(crate) const MAX_READS_WITH_ROOM: usize = MAX_CONCURRENT_READS / 2;
+pub(crate) const MAX_READS_WITH_ROOM: usize = MAX_CONCURRENT_READS / 4;
 /// The buffers of reads up to this size are bounded well enough by the queue depth.
 pub(crate) const SHORT_READ_BYTES: u64 = 32 << 10;
 /// Longer ones wait while the disk has this much in reads whose callers have given up.
@@ -22,9 +24,9 @@ pub(crate) const POOL_THREADS: usize = 32;
 /// Longer reads go to the thread pool, since submitting them would stall a serving thread.
 #[cfg(target_os = "linux")]
 pub(crate) const MAX_RING_BYTES: u64 = 1 << 20;
-/// The size of each thread's io_uring.
+/// The size of each thread's io_uring. One thread may have all reads.
 #[cfg(target_os = "linux")]
-pub(crate) const RING_ENTRIES: usize = 128;
+pub(crate) const RING_ENTRIES: usize = MAX_CONCURRENT_READS.next_power_of_two();
 /// Delay before submitting again what the kernel did not accept.
 #[cfg(target_os = "linux")]
 pub(crate) const RESUBMIT_AFTER: Duration = Duration::from_millis(1);
