@@ -40,8 +40,6 @@ pub struct Task {
     /// Some of the open transaction has gone to the log.
     has_sent: bool,
     transaction_bytes: u64,
-    /// A read has begun and not completed.
-    is_reading: bool,
     node_reads: u64,
     /// The wall clock as it was last read: at a commit, or for a timestamp that seemed too far ahead.
     clock_ms: u64,
@@ -49,6 +47,12 @@ pub struct Task {
     spare: ReadBatch,
     /// Tells those who wait for a snapshot that the senders have gone.
     dropped: watch::Sender<()>,
+}
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.owner.state().prefetched.cancel_fetches();
+    }
 }
 
 impl Task {
@@ -61,7 +65,6 @@ impl Task {
             _senders: senders,
             has_sent: false,
             transaction_bytes: 0,
-            is_reading: false,
             node_reads: 0,
             spare: ReadBatch::default(),
             dropped: watch::Sender::default(),
@@ -154,7 +157,7 @@ impl Task {
         let is_prefetched = has_first_page(&mut *self.owner.lock()?, store.0, range.as_ref());
         let page_rows = if is_prefetched { range.limit } else { range.limit.min(page_rows) };
         batch.range(store, keys, range.direction, page_rows);
-        let mut read = Read::start(&self.owner, &mut batch, false)?;
+        let mut read = Read::start(&self.owner, &mut batch)?;
         self.node_reads += self.count_reads(1, read.page_needs_node().into());
         let scan = QueryRef::Range(store.0, whole.as_ref());
         let unread = read.finish_page(scan, is_first).await?.map(|rest| rest.as_ref().keys.into());
@@ -182,12 +185,9 @@ impl Task {
     pub async fn read_batch(&mut self, batch: &mut ReadBatch) -> Result<(), Error> {
         self.check_batch(batch)?;
         batch.parts().1.reset();
-        let mut read = Read::start(&self.owner, batch, self.is_reading)?;
+        let mut read = Read::start(&self.owner, batch)?;
         self.node_reads += self.count_reads(read.queries, read.node_reads());
-        self.is_reading = true;
-        let outcome = read.finish().await;
-        self.is_reading = false;
-        outcome
+        read.finish().await
     }
 
     /// Answers at least one of the queries of `batch` that have no answer yet, if there is one.
@@ -197,7 +197,7 @@ impl Task {
     /// that gave it.
     pub async fn read_some(&mut self, batch: &mut ReadBatch) -> Result<(), Error> {
         self.check_batch(batch)?;
-        let mut read = Read::start(&self.owner, batch, true)?;
+        let mut read = Read::start(&self.owner, batch)?;
         let (queries, node_reads) = (read.queries, read.node_reads());
         read.finish_some().await?;
         let left = read.node_reads();

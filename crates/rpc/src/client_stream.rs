@@ -49,6 +49,8 @@ struct Calls {
     /// With their sizes. The second queue has those that start a segment.
     unsent: [VecDeque<(Request, usize)>; 2],
     unsent_reads: UnsentReads,
+    /// Reads that were dropped after they had been sent.
+    cancelled: Vec<u64>,
     /// No later than any deadline.
     alarm: Option<Instant>,
     /// Takes `unsent`.
@@ -56,6 +58,8 @@ struct Calls {
     /// Waits for `alarm`.
     receiver: Option<Waker>,
     broken: Option<Broken>,
+    /// The node has said so, and nobody has asked since.
+    was_held_back: bool,
 }
 
 /// A request's id is its slot's generation, and the slot's index in the lower half.
@@ -77,10 +81,11 @@ enum State {
     Ended(Outcome),
 }
 
-/// A call under way. Dropping it cancels the request, if that has not been sent yet.
+/// A call under way. Dropping it cancels a packed read, and any other request that has not been sent yet.
 pub(crate) struct Call {
     calls: Arc<Mutex<Calls>>,
     id: u64,
+    is_read: bool,
     is_answered: bool,
 }
 
@@ -99,22 +104,26 @@ impl Connection {
         self.calls.lock().broken.is_none()
     }
 
+    pub(crate) fn take_hold_notice(&self) -> bool {
+        std::mem::take(&mut self.calls.lock().was_held_back)
+    }
+
     pub(crate) fn call(&self, mut request: Request, size_bytes: usize, deadline: Instant) -> Call {
-        self.start(deadline, |calls, id| {
+        self.start(deadline, false, |calls, id| {
             request.id = id;
             calls.unsent[usize::from(starts_segment(&request))].push_back((request, size_bytes));
         })
     }
 
     pub(crate) fn read(&self, mut read: PackedRead<'_>, deadline: Instant) -> Call {
-        self.start(deadline, |calls, id| {
+        self.start(deadline, true, |calls, id| {
             read.header.id = id;
             calls.unsent_reads.push(read);
         })
     }
 
     /// `queue` is given the call's id.
-    fn start(&self, deadline: Instant, queue: impl FnOnce(&mut Calls, u64)) -> Call {
+    fn start(&self, deadline: Instant, is_read: bool, queue: impl FnOnce(&mut Calls, u64)) -> Call {
         let mut calls = self.calls.lock();
         let id = calls.occupy(deadline);
         queue(&mut calls, id);
@@ -124,7 +133,7 @@ impl Connection {
         }
         drop(calls);
         sender.into_iter().chain(receiver).for_each(wake_sender);
-        Call { calls: self.calls.clone(), id, is_answered: false }
+        Call { calls: self.calls.clone(), id, is_read, is_answered: false }
     }
 }
 
@@ -138,7 +147,7 @@ impl Future for Call {
     type Output = Outcome;
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Outcome> {
-        let Self { calls, id, is_answered } = &mut *self;
+        let Self { calls, id, is_answered, .. } = &mut *self;
         let Calls { slots, broken, .. } = &mut *calls.lock();
         match (&mut slots[*id as u32 as usize].state, broken) {
             (State::Ended(outcome), _) => {
@@ -157,17 +166,26 @@ impl Future for Call {
 
 impl Drop for Call {
     fn drop(&mut self) {
-        let mut calls = self.calls.lock();
-        if !self.is_answered {
-            calls.unsent_reads.cancel(self.id);
+        let (mut calls, index, mut sender) = (self.calls.lock(), self.id as u32, None);
+        let state = std::mem::take(&mut calls.slots[index as usize].state);
+        if !self.is_answered && !self.is_read {
             for queue in &mut calls.unsent {
                 if let Some(index) = queue.iter().position(|(request, _)| request.id == self.id) {
                     queue.remove(index);
                 }
             }
+        } else if !self.is_answered
+            && !calls.unsent_reads.cancel(self.id)
+            // One that has timed out goes on: its retry needs the blocks that it is loading.
+            && matches!(state, State::Waiting { .. })
+            && calls.broken.is_none()
+        {
+            calls.cancelled.push(self.id);
+            sender = calls.sender.take();
         }
-        calls.slots[self.id as u32 as usize].state = State::Vacant;
-        calls.vacant.push(self.id as u32);
+        calls.vacant.push(index);
+        drop(calls);
+        sender.into_iter().for_each(wake_sender);
     }
 }
 
@@ -189,8 +207,8 @@ impl Calls {
             return Poll::Ready(None);
         }
         let count: usize = self.unsent.iter().map(VecDeque::len).sum();
-        let packed = self.unsent_reads.take();
-        if count == 0 && packed.is_empty() {
+        let (packed, cancelled) = (self.unsent_reads.take(), std::mem::take(&mut self.cancelled));
+        if count == 0 && packed.is_empty() && cancelled.is_empty() {
             set_waker(&mut self.sender, cx);
             return Poll::Pending;
         }
@@ -204,7 +222,7 @@ impl Calls {
             requests.push(request);
             batch_bytes += size_bytes;
         }
-        Poll::Ready(Some(Requests { requests, packed }))
+        Poll::Ready(Some(Requests { requests, packed, cancelled }))
     }
 
     /// Gives the caller to wake, if one still waits for this reply.
@@ -272,7 +290,11 @@ impl Receiver {
         Poll::Ready(())
     }
 
-    fn deliver(&self, Replies { replies, mut packed }: Replies) -> Result<(), Broken> {
+    fn deliver(&self, message: Replies) -> Result<(), Broken> {
+        let Replies { replies, mut packed, is_held_back } = message;
+        if is_held_back {
+            self.calls.lock().was_held_back = true;
+        }
         let deliver = |id, reply| {
             let caller = self.calls.lock().deliver(id, reply);
             caller.into_iter().for_each(Waker::wake);

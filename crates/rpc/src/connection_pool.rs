@@ -67,6 +67,11 @@ impl Peer {
     pub fn new(address: &str) -> Self {
         Self { address: address.into(), lanes: Default::default() }
     }
+
+    /// Whether the node has said, since the last call, that it is alive and has a queue of reads.
+    pub fn take_hold_notice(&self) -> bool {
+        self.lanes[Lane::Quick as usize].lock().as_ref().is_some_and(|it| it.take_hold_notice())
+    }
 }
 
 /// A packed read under way. It gives one whole [`AnswerRef`](tidemark_protocol::AnswerRef).
@@ -132,7 +137,7 @@ impl Peers {
         self.handles.issue(partition)
     }
 
-    /// Queues one packed read at once. Dropping the future cancels it if it has not been sent yet.
+    /// Queues one packed read at once. Dropping the future cancels it, on the node too.
     pub fn read<'a>(
         &self,
         peer: &'a Peer,

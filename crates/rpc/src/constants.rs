@@ -20,6 +20,13 @@ pub const PREFETCHED_STORES: usize = 12;
 /// Room for what precedes the results in a usual packed answer.
 pub(crate) const ANSWER_HEADER_BYTES: usize = 256;
 
+// Streams that are held back
+
+/// A stream is told once it has been held back this long, well before a client's 10 ms of silence.
+pub(crate) const HOLD_NOTICE_DELAY: Duration = Duration::from_millis(1);
+/// And again this often. A client that has been told allows 80 ms of silence.
+pub(crate) const HOLD_NOTICE_INTERVAL: Duration = Duration::from_millis(25);
+
 // The client's connections
 
 /// For TCP and the TLS handshake together.
@@ -131,6 +138,9 @@ pub(crate) const BACKSTOP_POLL_INTERVAL: Duration = Duration::from_millis(25);
 pub(crate) const TURN: Duration = Duration::from_micros(500);
 /// Above this utilization of any thread, even the connections of a lone job queue for their turns.
 pub(crate) const FULL_UTILIZATION: f64 = 0.8;
+
+/// A read of this many queries runs on any thread. It takes over ten times as long as handing it over.
+pub const LARGE_READ_QUERIES: usize = 64;
 
 // Assigning connections to threads: see journal/serving-threads.md
 

@@ -113,11 +113,12 @@ impl OpenStream {
                 return Poll::Ready(broken);
             }
             // The error for a malformed frame follows the replies to those before it.
-            let Some((ReplyBatch { replies, packed }, _charge)) = ready!(replies) else {
+            let Some((ReplyBatch { replies, packed, is_held_back }, _charge)) = ready!(replies)
+            else {
                 return Poll::Ready(inbound.failure.take().expect("only a failure ends requests"));
             };
             // The socket is going to hold them. If that evicts the connection, it is not even begun.
-            let replies = Replies { replies, ..Default::default() };
+            let replies = Replies { replies, is_held_back, ..Default::default() };
             let encoded_bytes = (packed.remaining() + replies.encoded_len()) as u64;
             if encoded_bytes > SMALL_MESSAGE_BYTES {
                 self.charge(encoded_bytes);
@@ -160,7 +161,7 @@ impl Inbound {
             Ok((FrameKind::Packed, packed)) => {
                 self.caller.message_bytes.store(packed.len() as u64, Relaxed);
                 match Entry::check_all(&packed) {
-                    Ok(()) => return Poll::Ready(Some(Requests { requests: Vec::new(), packed })),
+                    Ok(()) => return Poll::Ready(Some(Requests { packed, ..Default::default() })),
                     Err(why) => invalid(&why),
                 }
             }

@@ -97,11 +97,11 @@ impl UnsentReads {
         header.pack(stores, queries, &mut self.entries);
     }
 
-    /// Removes the read of this id, if it is still here. Its binds stay.
-    pub fn cancel(&mut self, id: u64) {
+    /// Removes the read of this id, and says whether it was still here. Its binds stay.
+    pub fn cancel(&mut self, id: u64) -> bool {
         let is_it = |entry| matches!(entry, Entry::Read(read) if read.header.id == id);
         let found = self.spans().find(|(entry, _)| is_it(*entry)).map(|(_, span)| span);
-        self.entries.drain(found.unwrap_or_default());
+        found.map(|span| self.entries.drain(span)).is_some()
     }
 
     /// As many of the first entries as one message should have.

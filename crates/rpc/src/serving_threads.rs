@@ -2,6 +2,7 @@
 //!
 //! All that a connection starts, from its streams to the disk reads of its requests, runs on one
 //! thread, so that no other has to wake. It moves as a whole when [`rebalance`] says so, and runs when it has its turn.
+//! Only its [large reads](crate::large_reads) run elsewhere.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -19,10 +20,10 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidemark_env::{AccountId, Env, Instant, Platform, Pool, Spawned};
-use tidemark_limits::FairQueue;
 use tokio::runtime::Builder;
 
 use crate::constants::{FALLING_WEIGHT, FULL_UTILIZATION, REBALANCE_INTERVAL, RISING_WEIGHT};
+use crate::large_reads::{JobGroup, LargeRead};
 use crate::thread_assignment::{Assignment, rebalance, thread_loads};
 use crate::turns::{NextTurn, Seat, ServingThread, note_idle};
 
@@ -75,8 +76,8 @@ impl Threads {
             let runtime =
                 Builder::new_current_thread().enable_all().on_thread_park(note_idle).build()?;
             let (sender, dropped) = oneshot::channel();
-            let queue = FairQueue::default();
-            runtimes.push(Arc::new(ServingThread { runtime: runtime.handle().clone(), queue }));
+            let (handle, (queue, large_reads)) = (runtime.handle().clone(), Default::default());
+            runtimes.push(Arc::new(ServingThread { runtime: handle, queue, large_reads }));
             alive.push(sender);
             std::thread::Builder::new()
                 .name("serve".into())
@@ -104,18 +105,42 @@ impl Threads {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let (new_jobs, inbox) = mpsc::unbounded();
-        let (thread, busy_ns) = Default::default();
         let seat = Arc::new(Seat::new(self.env.clone(), self.registry.must_queue.clone()));
-        let group = Arc::new(Group { env: self.env.clone(), new_jobs, thread, busy_ns, seat });
+        let (group, first) = self.start_group(0, seat.clone(), |env| make(env, seat));
         self.registry.new_groups.lock().push(Arc::downgrade(&group));
-        let env = Env::new(group.clone());
-        let first = env.spawn(make(env.clone(), group.seat.clone()));
-        let (runtimes, jobs) = (self.runtimes.clone(), Some((inbox, FuturesUnordered::new())));
-        let runner =
-            GroupRunner { group, runtimes, thread: 0, jobs, next_turn: NextTurn::default() };
-        self.runtimes[0].runtime.spawn(runner);
         first
+    }
+
+    /// A place for a large read of the connection that has `seat`, on the first thread that has fewest.
+    pub(crate) fn admit_large_read(&self, seat: &Seat) -> LargeRead {
+        let threads = self.runtimes.iter().map(|it| &it.large_reads).enumerate();
+        let (thread, reads) = threads.min_by_key(|(_, it)| it.running()).expect("there is one");
+        reads.admit(seat.account_id(), || {
+            let seat = Arc::new(seat.for_large_reads());
+            let (group, _idle_task) = self.start_group(thread, seat, |_| std::future::pending());
+            JobGroup { env: Env::new(group), _idle_task }
+        })
+    }
+
+    /// Also gives the group's first task, which `make` gives.
+    fn start_group<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        thread: usize,
+        seat: Arc<Seat>,
+        make: impl FnOnce(Env) -> F,
+    ) -> (Arc<Group>, Spawned<()>) {
+        let ((new_jobs, inbox), env, busy_ns) = (mpsc::unbounded(), self.env.clone(), 0.into());
+        let group = Arc::new(Group { env, new_jobs, thread: thread.into(), busy_ns, seat });
+        let env = Env::new(group.clone());
+        let first = env.spawn(make(env.clone()));
+        self.runtimes[thread].runtime.spawn(GroupRunner {
+            group: group.clone(),
+            runtimes: self.runtimes.clone(),
+            thread,
+            jobs: Some((inbox, FuturesUnordered::new())),
+            next_turn: NextTurn::default(),
+        });
+        (group, first)
     }
 }
 

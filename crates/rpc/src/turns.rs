@@ -20,6 +20,7 @@ use tokio::runtime::Handle;
 
 use crate::Session;
 use crate::constants::TURN;
+use crate::large_reads::LargeReads;
 
 thread_local! {
     /// For how long connections have run since the thread last looked at its sockets.
@@ -35,6 +36,7 @@ pub(crate) struct ServingThread {
     pub runtime: Handle,
     /// Jobs are charged in microseconds.
     pub queue: FairQueue<AccountId>,
+    pub large_reads: LargeReads,
 }
 
 /// What a connection's streams and its thread tell each other.
@@ -60,6 +62,12 @@ pub(crate) struct NextTurn(Option<(BoxFuture<'static, Front>, Instant)>);
 impl Seat {
     pub fn new(env: Env, must_queue: Arc<AtomicBool>) -> Self {
         Self { env, must_queue, state: Mutex::default() }
+    }
+
+    /// For the large reads of the same job, which always queue.
+    pub fn for_large_reads(&self) -> Self {
+        let state = SeatState { account: self.state.lock().account.clone(), ..Default::default() };
+        Self { env: self.env.clone(), must_queue: Arc::new(true.into()), state: state.into() }
     }
 
     /// The connection now works for `job`. All those whose jobs have no account share one place.

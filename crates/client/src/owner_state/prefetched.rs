@@ -4,7 +4,7 @@
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use smallvec::SmallVec;
-use tidemark_env::Instant;
+use tidemark_env::{Instant, Spawned};
 use tidemark_protocol::{MAX_READS_PER_REQUEST, Offset, ResultRef};
 
 use super::announced::Announced;
@@ -22,6 +22,10 @@ pub(crate) struct Prefetched {
     pub(crate) announced: Announced,
     /// The most ranges in one request. A node would read for more, and then have no room for their pages.
     pub(crate) request_ranges: usize,
+    /// The mean size of the last reply's results.
+    pub(crate) answer_bytes: usize,
+    /// The tasks that fetch. Dropping one cancels its request.
+    fetches: Vec<Spawned<()>>,
     /// How many requests no node has answered within the timeout.
     pub(crate) timeouts: u64,
 }
@@ -81,6 +85,8 @@ impl Prefetched {
             next_expiry: Instant::default(),
             announced: Announced::default(),
             request_ranges: MAX_READS_PER_REQUEST,
+            answer_bytes: 1,
+            fetches: Vec::new(),
             timeouts: 0,
         }
     }
@@ -91,6 +97,20 @@ impl Prefetched {
 
     pub(crate) fn has_announced(&self) -> bool {
         !self.announced.is_empty()
+    }
+
+    pub(crate) fn add_fetch(&mut self, fetch: Spawned<()>) {
+        // Only when the list is full, so that many fetches do not take quadratic time.
+        if self.fetches.len() == self.fetches.capacity() {
+            self.fetches.retain_mut(Spawned::is_running);
+            self.fetches.reserve(self.fetches.len());
+        }
+        self.fetches.push(fetch);
+    }
+
+    /// For a task that will read no more.
+    pub(crate) fn cancel_fetches(&mut self) {
+        self.fetches.clear();
     }
 
     /// Notes that `query` is wanted, and says whether the caller should fetch it.
@@ -154,8 +174,10 @@ impl Prefetched {
     }
 
     /// Ends the wait for `query`. Without an answer, its reads will ask for themselves.
-    pub(crate) fn deliver(&mut self, query: &[u8], kept: Option<Kept>) {
-        let kept = kept.filter(|_| self.still_wants(query));
+    pub(crate) fn deliver(&mut self, query: &[u8], mut kept: Option<Kept>) {
+        if self.size_bytes >= MAX_PREFETCHED_BYTES[0] && !self.still_wants(query) {
+            kept = None;
+        }
         match (self.entries.get_mut(query).filter(|entry| entry.kept.is_none()), kept) {
             (Some(entry), Some(kept)) if entry.purpose != Purpose::Cache => {
                 self.size_bytes += entry.kept.insert(kept).rows.len();

@@ -4,10 +4,10 @@
 //! node, and `prefetch` asks for answers ahead of their reads.
 //! The `filter_loader` lets a partition answer for absent keys too.
 //!
-//! Nothing here changes what the task would read next, so a read may be dropped at any point. Once
-//! one has been, the next goes by way of prefetches, which outlive it: a caller that keeps dropping
-//! and repeating a slow read still gets its answers. So does a large read, which is the likeliest to
-//! be slow, and to name a key twice.
+//! Nothing here changes what the task would read next, so a read may be dropped at any point. Its
+//! request then goes on as a prefetch: a caller that drops a slow read and repeats it waits for the
+//! same request. A large read goes by way of prefetches from the start, since those name each key
+//! once and keep several requests under way.
 
 mod filter_loader;
 mod hedge;
@@ -18,6 +18,7 @@ mod want;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tidemark_protocol::QueryRef;
 
 pub(crate) use self::filter_loader::start_filter_loaders;
@@ -82,11 +83,7 @@ pub(crate) struct Read<'a> {
 
 impl<'a> Read<'a> {
     /// Answers all that the partitions know, of the queries that have no answer yet.
-    pub(crate) fn start(
-        owner: &'a Arc<Owner>,
-        batch: &'a mut ReadBatch,
-        last_was_dropped: bool,
-    ) -> Result<Self, Error> {
+    pub(crate) fn start(owner: &'a Arc<Owner>, batch: &'a mut ReadBatch) -> Result<Self, Error> {
         let (State { partitions, prefetched, .. }, (queries, answers)) =
             (&mut *owner.lock()?, batch.parts());
         let (mut wants, mut done, mut ahead, mut count) = (Vec::new(), Vec::new(), Vec::new(), 0);
@@ -129,8 +126,7 @@ impl<'a> Read<'a> {
         if filtered > 0 {
             owner.client.metrics.filtered_gets.add(filtered);
         }
-        let prefetches =
-            last_was_dropped || wants.len() >= LARGE_READ_QUERIES || !prefetched.is_empty();
+        let prefetches = wants.len() >= LARGE_READ_QUERIES || !prefetched.is_empty();
         let has_announced = prefetched.has_announced();
         Ok(Self {
             owner,
@@ -250,7 +246,10 @@ impl<'a> Read<'a> {
         let asked = self.wants.iter().map(Want::query).chain(ahead.iter().map(ReadAhead::query));
         let timeout =
             self.owner.client.config.timeout.saturating_sub(std::mem::take(&mut self.waited));
-        let reply = Request::new(asked).send(self.owner, false, timeout).await?;
+        let (request, owner) = (Request::new(asked), self.owner.clone());
+        let reply = async move { request.send(&owner, false, timeout).await }.boxed();
+        let (reply, ahead) =
+            prefetch::unless_dropped(self.owner, &self.wants, ahead, reply).await?;
         let partitions = &mut self.owner.lock()?.partitions;
         stage_answers(partitions, self.wants.iter().map(Want::query));
         let mut fetched = (0..).map(|number| reply.get(number));

@@ -1,19 +1,35 @@
 //! Fetches answers ahead of their reads.
 //!
+//! Many queries are split into parts, each with a request of its own. So a node's threads, its disk
+//! and the task itself work at the same time.
+//!
 //! A range that runs off a known one is fetched as its read would fetch it: only the rest, and a little
 //! more. The cache always takes that, so it need not wait here.
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
+use tidemark_env::Instant;
 use tidemark_protocol::{QueryRef, RangeRef, ResultRef, TARGET_MESSAGE_BYTES};
 
 use super::round_trip::{Reply, Request};
-use super::{ReadAhead, learn, packed_queries, unpack};
+use super::{ReadAhead, Want, learn, packed_queries, unpack};
 use crate::Error;
 use crate::cache::Cause;
-use crate::constants::{MIN_REQUEST_RANGES, RENEWED_QUERIES};
+use crate::constants::{MAX_PARTS, MIN_PART_QUERIES, MIN_REQUEST_RANGES, RENEWED_QUERIES};
 use crate::owner_state::{Fetched, Kept, Owner, Prefetched, Purpose, State};
 use crate::partition::{Staged, stage};
+
+type PendingReply = BoxFuture<'static, Result<Reply, Error>>;
+
+/// A request that a read has sent by itself.
+struct OwnRequest<'a> {
+    owner: &'a Arc<Owner>,
+    wants: &'a [Want<'a>],
+    ahead: Vec<ReadAhead>,
+    /// `None` once it has come.
+    reply: Option<PendingReply>,
+}
 
 /// Announces a read of each of the packed `queries` that `is_valid`, and starts to fetch those that
 /// would need a node now.
@@ -94,17 +110,72 @@ pub(super) fn start<'a>(
     queries: impl Iterator<Item = (&'a [u8], Purpose)>,
     mut ahead: Vec<ReadAhead>,
 ) {
-    let (now, mut missing) = (owner.client.env.now(), Vec::new());
+    let (env, mut missing, mut count) = (&owner.client.env, Vec::new(), 0);
+    let now = env.now();
     state.prefetched.expire(now);
     for (query, purpose) in queries {
-        let floor = state.partitions[unpack(query).store()].tail.offsets().floor;
-        if state.prefetched.want(query, purpose, floor, now) {
+        if want(state, query, purpose, now) {
             missing.extend_from_slice(query);
+            count += 1;
         }
     }
-    if !missing.is_empty() {
-        ReadAhead::add_sequences(&mut ahead, &mut state.partitions, QueryRef::all(&missing));
-        owner.client.env.detach(fetch_all(owner.clone(), missing, ahead));
+    if count == 0 {
+        return;
+    }
+    ReadAhead::add_sequences(&mut ahead, &mut state.partitions, QueryRef::all(&missing));
+    for part in split(&missing, count, state.prefetched.answer_bytes) {
+        let fetch = fetch_all(owner.clone(), part.into(), std::mem::take(&mut ahead));
+        state.prefetched.add_fetch(env.spawn(fetch));
+    }
+}
+
+/// Notes that the packed `query` is wanted, and says whether it has yet to be asked for.
+fn want(state: &mut State, query: &[u8], purpose: Purpose, now: Instant) -> bool {
+    let floor = state.partitions[unpack(query).store()].tail.offsets().floor;
+    state.prefetched.want(query, purpose, floor, now)
+}
+
+/// Splits `count` packed queries into parts, in order. All but the last fit one reply if each answer
+/// has `answer_bytes`. So large rows come about in the order of their reads, and the room for
+/// prefetched answers goes to those that are read first.
+fn split(mut queries: &[u8], count: usize, answer_bytes: usize) -> impl Iterator<Item = &[u8]> {
+    let parts = (count / MIN_PART_QUERIES).clamp(1, MAX_PARTS);
+    let part_len = count.div_ceil(parts).min(TARGET_MESSAGE_BYTES.div_ceil(answer_bytes));
+    (1..=parts).map(move |part| {
+        let len = if part < parts { part_len } else { count };
+        let bytes = packed_queries(queries).take(len).map(|(packed, _)| packed.len()).sum();
+        queries.split_off(..bytes).expect("they are its first queries")
+    })
+}
+
+/// Waits for the `reply` to a read's own request, which has asked for the `wants` and then for `ahead`.
+/// If the read is dropped first, the request goes on as a prefetch.
+pub(super) async fn unless_dropped(
+    owner: &Arc<Owner>,
+    wants: &[Want<'_>],
+    ahead: Vec<ReadAhead>,
+    reply: PendingReply,
+) -> Result<(Reply, Vec<ReadAhead>), Error> {
+    let mut request = OwnRequest { owner, wants, ahead, reply: Some(reply) };
+    let reply = request.reply.as_mut().expect("it was just set").await;
+    request.reply = None;
+    Ok((reply?, std::mem::take(&mut request.ahead)))
+}
+
+impl Drop for OwnRequest<'_> {
+    fn drop(&mut self) {
+        let Some(reply) = self.reply.take() else { return };
+        let (owner, ahead) = (self.owner.clone(), std::mem::take(&mut self.ahead));
+        let (env, mut queries) = (&self.owner.client.env, Vec::new());
+        let (state, now) = (&mut *self.owner.state(), env.now());
+        for query in self.wants.iter().map(Want::packed) {
+            want(state, query, Purpose::Awaited, now);
+            queries.extend_from_slice(query);
+        }
+        state.prefetched.add_fetch(env.spawn(async move {
+            let again = take_reply(&owner, reply.await, (&queries, &ahead), &[]);
+            fetch_all(owner, again, Vec::new()).await;
+        }));
     }
 }
 
@@ -117,16 +188,26 @@ async fn fetch_all(owner: Arc<Owner>, mut queries: Vec<u8>, mut ahead: Vec<ReadA
         let request =
             Request::new(QueryRef::all(&queries).chain(ahead.iter().map(ReadAhead::query)));
         let reply = request.send(&owner, true, owner.client.config.timeout).await;
-        queries = owner.update(|state| {
-            state.prefetched.timeouts += u64::from(matches!(reply, Err(Error::Retry(_))));
-            let reply = reply.ok();
-            let mut again = deliver(state, &queries, &ahead, reply.as_ref());
-            for (packed, _) in packed_queries(&later) {
-                state.prefetched.ask_again(packed, reply.is_some(), &mut again);
-            }
-            again
-        });
+        queries = take_reply(&owner, reply, (&queries, &ahead), &later);
     }
+}
+
+/// Takes in the `reply` to `queries` and `ahead`. Gives those to ask for next, the `later` ones last.
+fn take_reply(
+    owner: &Owner,
+    reply: Result<Reply, Error>,
+    (queries, ahead): (&[u8], &[ReadAhead]),
+    later: &[u8],
+) -> Vec<u8> {
+    owner.update(|state| {
+        state.prefetched.timeouts += u64::from(matches!(reply, Err(Error::Retry(_))));
+        let reply = reply.ok();
+        let mut again = deliver(state, queries, ahead, reply.as_ref());
+        for (packed, _) in packed_queries(later) {
+            state.prefetched.ask_again(packed, reply.is_some(), &mut again);
+        }
+        again
+    })
 }
 
 /// The bytes of the packed `queries` up to the one that would exceed `ranges`.
@@ -159,14 +240,15 @@ fn deliver(
         prefetched.deliver(packed, Some(kept));
     }
     if let Some(reply) = reply {
-        note_pages(prefetched, queries, reply);
+        note_sizes(prefetched, queries, reply);
         ReadAhead::learn_all(partitions, ahead, reply, count);
     }
     again
 }
 
-/// Sizes the next request by the pages that `reply` has for `queries`.
-fn note_pages(prefetched: &mut Prefetched, queries: &[u8], reply: &Reply) {
+/// Sizes the next requests by the results that `reply` has for `queries`.
+fn note_sizes(prefetched: &mut Prefetched, queries: &[u8], reply: &Reply) {
+    prefetched.answer_bytes = reply.mean_result_bytes();
     let ranges = QueryRef::all(queries).enumerate();
     let pages = ranges.filter(|&(number, query)| {
         matches!(query, QueryRef::Range(..)) && reply.get(number).is_some()

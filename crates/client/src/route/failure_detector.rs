@@ -87,6 +87,10 @@ impl FailureDetector {
     fn tick(&self, nodes: &Arc<Nodes>) {
         let now = nodes.env.now();
         nodes.for_each(|node| {
+            if node.peer.take_hold_notice() {
+                node.liveness.note_hold_notice(now);
+                self.set_suspect(node, false);
+            }
             let finding = node.liveness.tick(now);
             if let Finding::Quiet | Finding::Silent = finding {
                 nodes.probe(node);

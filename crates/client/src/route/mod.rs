@@ -2,13 +2,14 @@
 //!
 //! Each task has a `router`. They all call through the same `nodes`, whose `failure_detector` keeps
 //! the `liveness` of each. Reads and segments have an `adaptive_timeout`. A route has the
-//! `read_times` of its two nodes, and a `relay` leads round a primary that this client cannot reach.
-//! Each router has its task's `wait_clock`, and those of one job share a `read_reporter`.
+//! `read_times` of its two nodes with their `overflow`, and a `relay` leads round a primary that this
+//! client cannot reach. Each router has its task's `wait_clock`, and those of one job share a `read_reporter`.
 
 mod adaptive_timeout;
 mod failure_detector;
 mod liveness;
 mod nodes;
+mod overflow;
 mod read_reporter;
 mod read_times;
 mod relay;

@@ -27,7 +27,7 @@ use crate::metrics::Metric;
 
 pub(crate) struct Node {
     pub(crate) address: String,
-    peer: Peer,
+    pub(super) peer: Peer,
     pub(crate) liveness: Liveness,
     pub(super) reach: Reach,
     /// Its last route came with a lapsed lease.

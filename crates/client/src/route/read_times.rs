@@ -1,4 +1,4 @@
-//! Whether a task reads from its standby, since the primary is much slower. No I/O.
+//! Whether a task reads from its standby, since the primary is much slower or has a queue. No I/O.
 //!
 //! Each of the two has a moving average of its reads' times, which fades once reads have left it. So
 //! it is tried again sooner or later. The first read after a change counts in full, as in
@@ -12,9 +12,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_env::Instant;
 
+use super::overflow::Overflow;
 use crate::constants::{
-    DROPPED_READ_FACTOR, MAX_EXCUSED_FAILURES, MAX_LEFT_PRIMARY_FACTOR, READ_TIME_HALF_LIFE,
-    READ_TIME_SAMPLES, SLOWER_PRIMARY_FACTOR,
+    DROPPED_READ_FACTOR, LONGEST_READ_DECAY, MAX_EXCUSED_FAILURES, MAX_LEFT_PRIMARY_FACTOR,
+    OVERDUE_FACTOR, READ_TIME_HALF_LIFE, READ_TIME_SAMPLES, SLOWER_PRIMARY_FACTOR,
+    STUCK_SLOW_READS,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,12 +42,16 @@ struct State {
     chosen: Side,
     /// Of the standby, since its last answer.
     excused_failures: u32,
+    /// The seconds of the longest recent read that either node has answered.
+    longest: f32,
+    overflow: Overflow,
 }
 
 impl Default for State {
     fn default() -> Self {
         let left = Average { fades_from: Some(Instant::default()), ..Average::default() };
-        Self { averages: [Average::default(), left], chosen: Side::Primary, excused_failures: 0 }
+        let (averages, overflow) = ([Average::default(), left], Overflow::default());
+        Self { averages, chosen: Side::Primary, excused_failures: 0, longest: 0.0, overflow }
     }
 }
 
@@ -86,35 +92,42 @@ impl Average {
 }
 
 impl ReadTimes {
-    /// Where a read should go now. A primary that takes less than `slow` is never left. A read that is
-    /// `waiting` counts as if it had ended, if that makes its node look slower.
-    pub(crate) fn choose(
-        &self,
-        now: Instant,
-        slow: Duration,
-        waiting: Option<(Side, Duration)>,
-    ) -> Side {
+    /// Where a read should go now. A primary that takes less than `slow` gets all.
+    pub(crate) fn choose(&self, now: Instant, slow: Duration) -> Side {
         let mut state = self.0.lock();
-        let seconds = |side: Side| {
-            let average = state.averages[side as usize];
-            let waited = waiting.filter(|(at, _)| *at == side).map(|(_, it)| it.as_secs_f32());
-            waited.map_or(0.0, |waited| average.after(now, waited)).max(average.at(now))
-        };
-        let primary = seconds(Side::Primary);
-        let is_slower = primary > slow.as_secs_f32()
-            && primary > SLOWER_PRIMARY_FACTOR * seconds(Side::Standby);
+        let primary = state.averages[Side::Primary as usize].at(now);
+        let is_slow = primary > slow.as_secs_f32();
+        let is_slower = is_slow
+            && primary > SLOWER_PRIMARY_FACTOR * state.averages[Side::Standby as usize].at(now);
         let side = if is_slower { Side::Standby } else { Side::Primary };
-        if waiting.is_none() && side != state.chosen {
+        if side != state.chosen {
             let left = std::mem::replace(&mut state.chosen, side);
             state.averages[left as usize].fades_from = Some(now);
             let average = &mut state.averages[side as usize];
             *average = Average { seconds: average.at(now), fades_from: None, is_on_trial: true };
         }
-        side
+        if is_slow && state.overflow.is_due(now) { Side::Standby } else { side }
+    }
+
+    /// Whether a read that has `waited` for `side` is more likely stuck than in a queue: it has taken far
+    /// longer than any lately. A node that has been answering gets time for object storage too.
+    pub(crate) fn is_overdue(&self, slow: Duration, side: Side, waited: Duration) -> bool {
+        let State { averages, longest, .. } = *self.0.lock();
+        let Average { fades_from, is_on_trial, .. } = averages[side as usize];
+        let least =
+            if is_on_trial || fades_from.is_some() { slow } else { slow * STUCK_SLOW_READS };
+        waited > least && waited.as_secs_f32() > OVERDUE_FACTOR * longest
+    }
+
+    /// A read is sent to `side`. [`ReadTimes::note`] must follow.
+    pub(crate) fn begin(&self, now: Instant, side: Side) {
+        self.0.lock().overflow.begin(now, side);
     }
 
     pub(crate) fn note(&self, now: Instant, slow: Duration, side: Side, took: Duration, end: End) {
-        let State { averages, excused_failures, .. } = &mut *self.0.lock();
+        let State { averages, excused_failures, longest, overflow, .. } = &mut *self.0.lock();
+        let primary = Duration::from_secs_f32(averages[Side::Primary as usize].at(now));
+        overflow.end(now, side, (took, end), primary);
         let mut took = took.as_secs_f32();
         match (side, end) {
             (Side::Standby, End::Answered) => *excused_failures = 0,
@@ -135,6 +148,9 @@ impl ReadTimes {
         average.set(now, if end == End::Answered { after } else { after.max(before) });
         average.is_on_trial &= end == End::Dropped;
         if end == End::Answered {
+            // It at most doubles, since the worker itself may have been paused.
+            let most = 2.0 * longest.max((slow * STUCK_SLOW_READS).as_secs_f32());
+            *longest = took.min(most).max(*longest * LONGEST_READ_DECAY);
             let (other, most) = match side {
                 Side::Primary => (Side::Standby, after),
                 Side::Standby => {
@@ -158,9 +174,10 @@ mod tests {
         let times = ReadTimes::default();
         let read = |&number: &u64| {
             let now = Instant::at(Duration::from_millis(10 * number));
-            let side = times.choose(now, SLOW, None);
+            let side = times.choose(now, SLOW);
             let (ms, end) =
                 took_ms(side, number).map_or((1, End::Failed), |it| (it, End::Answered));
+            times.begin(now, side);
             times.note(now, SLOW, side, Duration::from_millis(ms), end);
             side == Side::Standby
         };
@@ -215,9 +232,10 @@ mod tests {
         let (times, now) = (ReadTimes::default(), Instant::default());
         for number in 0..120 {
             let (ms, end) = if number % 6 == 0 { (12, End::Dropped) } else { (1, End::Answered) };
+            times.begin(now, Side::Primary);
             times.note(now, SLOW, Side::Primary, Duration::from_millis(ms), end);
         }
-        assert_eq!(times.choose(now, SLOW, None), Side::Standby);
+        assert_eq!(times.choose(now, SLOW), Side::Standby);
     }
 
     #[test]

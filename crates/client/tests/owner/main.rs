@@ -1,5 +1,6 @@
 //! The owner's side of the protocol, against a log and nodes that misbehave on cue, in virtual time.
 
+mod backlog;
 mod counted_timers;
 mod half_working;
 mod held_commits;

@@ -82,11 +82,11 @@ impl Network for NetworkInterceptor {
         });
         let route = self.worker.worker_config.nodes.get(address).map_or(address, String::as_str);
         let replies = self.frames.connect(route, requests.boxed()).map(move |batch| {
-            let (Replies { replies, packed }, mut let_in) = (batch?, Vec::new());
+            let (Replies { replies, packed, is_held_back }, mut let_in) = (batch?, Vec::new());
             replies.iter().for_each(|reply| inward.note_reply(reply));
             let answers = AnswerRef::all(&packed).filter(|&answer| inward.lets_in(answer));
             answers.for_each(|answer| answer.pack(&mut let_in));
-            Ok(Replies { replies, packed: let_in.into() })
+            Ok(Replies { replies, packed: let_in.into(), is_held_back })
         });
         let ended = stream::iter([Err(Broken::Lost("the stream ended".into()))]);
         stream::select(replies.chain(ended), late_replies.map(Ok)).boxed()
@@ -246,7 +246,7 @@ impl DelayedRequest {
 impl DelayedAnswer {
     /// Whether its stream was still there to take it.
     pub fn deliver(self) -> bool {
-        let message = Replies { replies: Vec::new(), packed: self.packed.into() };
+        let message = Replies { packed: self.packed.into(), ..Default::default() };
         self.stream.unbounded_send(message).is_ok()
     }
 }

@@ -174,6 +174,40 @@ class OverloadTest {
   }
 
   @Test
+  void theRequestThatLosesAHedgeIsCancelled() {
+    try (var standby = new ScriptedNode()) {
+      primary.route = standby.route = primary.route.toBuilder().setStandby(standby.address).build();
+      try (var owner = owner(Duration.ofMillis(10))) {
+        DevCluster.flushAndEvict(owner.partition);
+        primary.script = request -> new CompletableFuture<>();
+        // On a busy machine the primary may seem silent at first, and get no read.
+        DevCluster.await(
+            "a cancel",
+            () -> owner.get("k" + standby.heard.size()) != null && !primary.cancelled.isEmpty());
+        var reads = primary.heard.stream().filter(Request::hasRead).map(Request::getId).toList();
+        assertTrue(primary.cancelled.stream().anyMatch(reads::contains), "" + primary.cancelled);
+      }
+    }
+  }
+
+  @Test
+  void aNodeThatSaysThatItHoldsReadsBackIsNotSuspectAndGetsTheLongestTimeout() {
+    try (var owner = owner(DevCluster.LIMIT)) {
+      DevCluster.flushAndEvict(owner.partition);
+      var liveness = owner.partition.router.route().primary().liveness;
+      liveness.suspect = true;
+      primary.isSilent = primary.holdsBack = true;
+      var keys = IntStream.range(0, Integer.MAX_VALUE).mapToObj(it -> bytes("k" + it)).iterator();
+      DevCluster.await(
+          "the notice",
+          () -> {
+            owner.partition.prefetch(List.of(keys.next()));
+            return !liveness.suspect && liveness.doublings() == 3;
+          });
+    }
+  }
+
+  @Test
   void aSuspectStandbyIsProbedAndSoComesBack() {
     try (var standby = new ScriptedNode()) {
       primary.route = standby.route = primary.route.toBuilder().setStandby(standby.address).build();

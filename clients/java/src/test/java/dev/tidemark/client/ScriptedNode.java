@@ -39,6 +39,15 @@ public final class ScriptedNode implements AutoCloseable {
   /** It drops every request, as a node that is paused seems to. */
   volatile boolean isSilent;
 
+  /**
+   * It meets each message with the notice that it holds the stream back, as a node with a long
+   * queue does.
+   */
+  volatile boolean holdsBack;
+
+  /** The ids of the reads that were cancelled. */
+  final List<Long> cancelled = new CopyOnWriteArrayList<>();
+
   final AtomicInteger messages = new AtomicInteger();
 
   /** How many requests have named another cluster than that of {@link #route}. */
@@ -123,7 +132,9 @@ public final class ScriptedNode implements AutoCloseable {
       for (var packed = new PackedTranslator(); ; ) {
         var frame = frames.read();
         if (frame.kind() == Kind.MESSAGE) {
-          handle(frames, Requests.parseFrom(frame.payload()).getRequestsList(), false);
+          var message = Requests.parseFrom(frame.payload());
+          cancelled.addAll(message.getCancelledList());
+          handle(frames, message.getRequestsList(), false);
         } else if (frame.kind() == Kind.PACKED) {
           handle(frames, packed.requests(frame.payload()), true);
         }
@@ -133,6 +144,9 @@ public final class ScriptedNode implements AutoCloseable {
 
   private void handle(FrameSocket frames, List<Request> requests, boolean arePacked) {
     messages.incrementAndGet();
+    if (holdsBack) {
+      send(frames, Kind.MESSAGE, Replies.newBuilder().setIsHeldBack(true).build().toByteArray());
+    }
     for (var request : isSilent ? List.<Request>of() : requests) {
       handler
           .apply(request)

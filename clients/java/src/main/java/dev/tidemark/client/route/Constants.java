@@ -31,7 +31,10 @@ public final class Constants {
   /** A tick may be late by 1/4 of its length, so that many reads share one pass. */
   static final int TICK_SLACK_SHARE = 4;
 
-  /** Nobody waits for a prefetch beyond this many ticks: over two requests to object storage. */
+  /**
+   * Nobody waits for an overdue prefetch beyond this many ticks: over two requests to object
+   * storage.
+   */
   static final int STUCK_TICKS = 100;
 
   /** A primary is slow once its reads take this part of {@code hedgeAfter}: 5 ms by default. */
@@ -63,6 +66,29 @@ public final class Constants {
 
   /** The average of the node that reads have left halves in this time. */
   static final long READ_TIME_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(8);
+
+  /**
+   * A read is hedged once it has waited this many times as long as the task's longest recent read.
+   */
+  static final int OVERDUE_FACTOR = 2;
+
+  /** The longest recent read shrinks by this factor with each answer. */
+  static final double LONGEST_READ_DECAY = 15.0 / 16;
+
+  /** A read whose node has been answering first waits for this many slow reads: 320 ms. */
+  static final int STUCK_SLOW_READS = 64;
+
+  /** A task is behind once it has had reads under way for this much longer than it has had none. */
+  static final long BEHIND_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** A slow primary keeps this many more of its reads under way than the standby. */
+  static final int OVERFLOW_LEAD_READS = 2;
+
+  /** A read that the standby is late with stops the overflow for this many times its delay. */
+  static final int OVERFLOW_PAUSE_FACTOR = 32;
+
+  /** One that it refuses, as when it is cold, stops it for this long. */
+  static final long REFUSED_OVERFLOW_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** How often a worker tells a node how long a job's reads have taken. */
   public static final long READ_REPORT_EVERY_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -25,16 +25,17 @@ import java.util.function.Supplier;
  * One attempt at a read, by the failure detector of crates/client/README.md. Any replica at or
  * above the floor may answer, so the standby is asked for a primary that is suspect or much slower.
  *
- * <p>A read is sent to the other node too if that choice changes while it waits, or if it fails.
- * The first answer counts, and completes {@link #reply} on its connection's thread. Ticks and
- * errors are handled on the clock's thread, so they need no lock.
+ * <p>A read that waits is sent to the other node too only if its own falls silent, if it is
+ * overdue, or if it fails. A queue is no reason. The first answer counts, and completes {@link
+ * #reply} on its connection's thread. The other request is cancelled. Ticks and errors are handled
+ * on the clock's thread, so they need no lock.
  */
 public final class HedgedRead {
   /** Why an answer may be long in coming. */
   public enum Doubt {
     /** Every node that has the request is suspect. */
     SILENT,
-    /** Its node is alive, but has kept it for long. */
+    /** Its node is alive, but has kept it for far longer than others. */
     STUCK
   }
 
@@ -88,7 +89,7 @@ public final class HedgedRead {
     ticker = router.ticker;
     route = router.route();
     times = route.readTimes().get(lane);
-    var chosen = choose(() -> times.choose(clock.nanos()));
+    var chosen = choose();
     if (chosen == null) {
       throw new CallError("the task has no primary");
     }
@@ -169,7 +170,7 @@ public final class HedgedRead {
 
   private void hedgeIfDue(boolean hasFailed) {
     var liveness = first.node.liveness;
-    if (hasFailed ? mayCure(first.error()) : choose(first::chooseAfterWait) == other) {
+    if (hasFailed ? mayCure(first.error()) : isPassedOver()) {
       counters.hedgedReads.increment();
       boolean isSuspect = liveness.suspect;
       int doublings = liveness.doublings();
@@ -202,12 +203,18 @@ public final class HedgedRead {
   }
 
   /** The node to ask, or null. One that is suspect is probed, to learn when it is back. */
-  private Node choose(Supplier<Side> faster) {
+  private Node choose() {
     boolean isPrimaryUp = isUp(route.primary());
     boolean isStandbyUp = isUp(route.standby());
     boolean passesOver =
-        route.primary() == null || (isStandbyUp && (!isPrimaryUp || faster.get() == Side.STANDBY));
+        route.primary() == null
+            || (isStandbyUp && (!isPrimaryUp || times.choose(clock.nanos()) == Side.STANDBY));
     return passesOver ? route.standby() : route.primary();
+  }
+
+  private boolean isPassedOver() {
+    boolean isFirstUp = isUp(first.node);
+    return isUp(other) && (!isFirstUp || first.isOverdue());
   }
 
   private boolean isUp(Node node) {
@@ -241,6 +248,7 @@ public final class HedgedRead {
               && node != route.primary()
               && router.relayTo(route.primary()) == node;
       reply = node.read(lane, isRelay ? read.cutOff() : read, outbox);
+      times.begin(sent, side());
     }
 
     /** Silence is counted in ticks, so a pause of the JVM counts as one at most. */
@@ -266,9 +274,8 @@ public final class HedgedRead {
       return node == route.primary() ? Side.PRIMARY : Side.STANDBY;
     }
 
-    Side chooseAfterWait() {
-      long now = clock.nanos();
-      return times.chooseAfter(now, side(), now - sent);
+    boolean isOverdue() {
+      return times.isOverdue(side(), clock.nanos() - sent);
     }
 
     /** Of a call that has ended. */
@@ -279,7 +286,7 @@ public final class HedgedRead {
     }
 
     boolean isStuck() {
-      return (clock.nanos() - sent) / STUCK_TICKS > ticker.tickNanos;
+      return (clock.nanos() - sent) / STUCK_TICKS > ticker.tickNanos && isOverdue();
     }
 
     boolean hasFailed() {

@@ -1,15 +1,19 @@
 package dev.tidemark.client.route;
 
 import static dev.tidemark.client.route.Constants.DROPPED_READ_FACTOR;
+import static dev.tidemark.client.route.Constants.LONGEST_READ_DECAY;
 import static dev.tidemark.client.route.Constants.MAX_EXCUSED_FAILURES;
 import static dev.tidemark.client.route.Constants.MAX_LEFT_PRIMARY_FACTOR;
+import static dev.tidemark.client.route.Constants.OVERDUE_FACTOR;
 import static dev.tidemark.client.route.Constants.READ_TIME_HALF_LIFE_NANOS;
 import static dev.tidemark.client.route.Constants.READ_TIME_SAMPLES;
 import static dev.tidemark.client.route.Constants.SLOWER_PRIMARY_FACTOR;
+import static dev.tidemark.client.route.Constants.STUCK_SLOW_READS;
 
 /**
- * Whether a task reads from its standby, since the primary is much slower. It does no I/O, and all
- * its times are in nanoseconds. The Rust client's {@code read_times.rs} has the same rule.
+ * Whether a task reads from its standby, since the primary is much slower or has a queue. It does
+ * no I/O, and all its times are in nanoseconds. The Rust client's {@code read_times.rs} has the
+ * same rule.
  *
  * <p>Each node has a moving average of its reads' times, which fades once reads have left it. So
  * the node that was left is tried again sooner or later. The first read after a change counts in
@@ -38,45 +42,65 @@ public final class ReadTimes {
   private final boolean prefersStandby;
   private final Average primary = new Average();
   private final Average standby = new Average();
+  private final Overflow overflow;
   private Side chosen = Side.PRIMARY;
 
   /** Of the standby, since its last answer. */
   private int excusedFailures;
 
-  /** A primary whose reads take less than {@code slow} is never left. */
+  /** The longest recent read that either node has answered. */
+  private double longest;
+
+  /** A primary whose reads take less than {@code slow} gets them all. */
   ReadTimes(long now, long slow, boolean prefersStandby) {
     this.prefersStandby = prefersStandby;
     this.slow = slow;
     standby.leave(now);
+    overflow = new Overflow(now);
   }
 
   /** Where a new read goes. */
   synchronized Side choose(long now) {
-    var side = compare(primary.at(now), standby.at(now));
+    double ofPrimary = primary.at(now);
+    boolean isSlow = ofPrimary > slow;
+    boolean isSlower = isSlow && ofPrimary > SLOWER_PRIMARY_FACTOR * standby.at(now);
+    var side = isSlower ? Side.STANDBY : Side.PRIMARY;
     if (side != chosen) {
       of(chosen).leave(now);
       of(side).tryAgain(now);
       chosen = side;
     }
-    return swap(side);
+    return swap(isSlow && overflow.isDue(now) ? Side.STANDBY : side);
   }
 
   private Side swap(Side side) {
     return prefersStandby == (side == Side.PRIMARY) ? Side.STANDBY : Side.PRIMARY;
   }
 
-  /** Where a new read would go, if one that has {@code waited} for {@code asked} ended now. */
-  synchronized Side chooseAfter(long now, Side asked, long waited) {
-    var side = swap(asked);
-    double atLeast = Math.max(of(side).at(now), of(side).after(now, waited));
-    return swap(
-        side == Side.PRIMARY
-            ? compare(atLeast, standby.at(now))
-            : compare(primary.at(now), atLeast));
+  /**
+   * Whether a read that has {@code waited} for {@code asked} is more likely stuck than in a queue:
+   * it has taken far longer than any lately. A node that has been answering gets time for object
+   * storage too.
+   */
+  synchronized boolean isOverdue(Side asked, long waited) {
+    var average = of(swap(asked));
+    long least = average.isOnTrial || average.fades ? slow : STUCK_SLOW_READS * slow;
+    return waited > least && waited > OVERDUE_FACTOR * longest;
+  }
+
+  /** A read is sent to {@code asked}. {@link #note} must follow. */
+  synchronized void begin(long now, Side asked) {
+    overflow.begin(now, swap(asked));
   }
 
   synchronized void note(long now, Side asked, long took, End end) {
     var side = swap(asked);
+    overflow.end(now, side, took, end, primary.at(now));
+    if (end == End.ANSWERED) {
+      // It at most doubles, since the worker itself may have been paused.
+      double most = 2 * Math.max(longest, STUCK_SLOW_READS * slow);
+      longest = Math.max(Math.min(took, most), longest * LONGEST_READ_DECAY);
+    }
     double counted = took;
     if (side == Side.STANDBY && end == End.ANSWERED) {
       excusedFailures = 0;
@@ -105,11 +129,6 @@ public final class ReadTimes {
     } else if (end == End.ANSWERED) {
       primary.cap(now, MAX_LEFT_PRIMARY_FACTOR * Math.max(after, slow));
     }
-  }
-
-  private Side compare(double ofPrimary, double ofStandby) {
-    boolean isSlower = ofPrimary > slow && ofPrimary > SLOWER_PRIMARY_FACTOR * ofStandby;
-    return isSlower ? Side.STANDBY : Side.PRIMARY;
   }
 
   private Average of(Side side) {

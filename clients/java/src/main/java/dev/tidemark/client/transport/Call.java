@@ -31,6 +31,18 @@ sealed interface Call {
     }
   }
 
+  /** Tells the node that nobody waits for the read of this id. Nothing answers it. */
+  record Cancel(long id, CompletableFuture<Void> reply) implements Call {
+    Cancel(long id) {
+      this(id, new CompletableFuture<>());
+    }
+
+    @Override
+    public int sizeBytes() {
+      return Long.BYTES;
+    }
+  }
+
   /** It goes in a packed frame. */
   record Read(long id, long cluster, PackedRead read, CompletableFuture<PackedAnswer> reply)
       implements Call {

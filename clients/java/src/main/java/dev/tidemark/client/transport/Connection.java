@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ProxySelector;
 import java.net.Socket;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,7 @@ public final class Connection {
   private final String address;
   private final Resolver resolver;
   private final IntConsumer traffic;
+  private final Runnable onHoldNotice;
   private final CredentialsLoader loader;
   private final CredentialsLoader.Contents credentials;
   private final Map<Long, Call> waiting = new ConcurrentHashMap<>();
@@ -55,11 +57,18 @@ public final class Connection {
   }
 
   Connection(String address, CredentialsLoader loader, Resolver.Lookup lookup) throws IOException {
-    this(address, loader, lookup, bytes -> {});
+    this(address, loader, lookup, bytes -> {}, () -> {});
   }
 
-  Connection(String address, CredentialsLoader loader, Resolver.Lookup lookup, IntConsumer traffic)
+  /** {@code onHoldNotice} is run whenever the node says that it holds the requests back. */
+  Connection(
+      String address,
+      CredentialsLoader loader,
+      Resolver.Lookup lookup,
+      IntConsumer traffic,
+      Runnable onHoldNotice)
       throws IOException {
+    this.onHoldNotice = onHoldNotice;
     this.traffic = traffic;
     this.address = address;
     this.loader = loader;
@@ -97,7 +106,7 @@ public final class Connection {
     return reply;
   }
 
-  /** The same for an owner's read. */
+  /** The same for an owner's read, which is cancelled on the node too. */
   CompletableFuture<PackedAnswer> read(PackedRead read, long cluster, Outbox outbox) {
     var reply = new CompletableFuture<PackedAnswer>();
     send(new Call.Read(lastId.incrementAndGet(), cluster, read, reply), outbox);
@@ -110,8 +119,10 @@ public final class Connection {
         .whenComplete(
             (reply, thrown) -> {
               waiting.remove(call.id());
-              if (thrown != null) {
-                queue.remove(call);
+              boolean wasSent = thrown != null && !queue.remove(call);
+              // One that has timed out goes on: its retry needs the blocks that it is loading.
+              if (wasSent && call instanceof Call.Read && call.reply().isCancelled()) {
+                queue.add(List.of(new Call.Cancel(call.id())));
               }
             });
     outbox.add(queue, call);
@@ -170,7 +181,13 @@ public final class Connection {
 
   private void take(Frame frame) throws IOException {
     switch (frame.kind()) {
-      case MESSAGE -> Replies.parseFrom(frame.payload()).getRepliesList().forEach(this::take);
+      case MESSAGE -> {
+        var replies = Replies.parseFrom(frame.payload());
+        if (replies.getIsHeldBack()) {
+          onHoldNotice.run();
+        }
+        replies.getRepliesList().forEach(this::take);
+      }
       case PACKED -> {
         for (var input = CodedInputStream.newInstance(frame.payload()); !input.isAtEnd(); ) {
           var answer = PackedAnswer.read(input);
@@ -201,16 +218,19 @@ public final class Connection {
       for (var call : calls) {
         if (call instanceof Call.Read read) {
           reads.add(read.id(), read.cluster(), read.read());
+        } else if (call instanceof Call.Message message) {
+          requests.addRequests(message.request());
         } else {
-          requests.addRequests(((Call.Message) call).request());
+          requests.addCancelled(call.id());
         }
       }
-      if (requests.getRequestsCount() < calls.size() || calls.isEmpty()) {
+      int inMessage = requests.getRequestsCount() + requests.getCancelledCount();
+      if (inMessage < calls.size() || calls.isEmpty()) {
         var kind = calls.isEmpty() ? Kind.HEARTBEAT : Kind.PACKED;
         frames.write(kind, reads.payload.array(), reads.payload.length());
         reads.payload.clear();
       }
-      if (requests.getRequestsCount() > 0) {
+      if (inMessage > 0) {
         frames.write(requests.build());
       }
       frames.flush();

@@ -37,6 +37,16 @@ public final class Liveness {
     suspect = false;
   }
 
+  /**
+   * The node has a queue of reads, and takes no probes for now. It repeats that within the longest
+   * timeout.
+   */
+  synchronized void noteHoldNotice() {
+    noteReply();
+    doublings = MAX_TIMEOUT_DOUBLINGS;
+    doubledAt = clock.nanos();
+  }
+
   /** How often its timeout is doubled at present. */
   public synchronized int doublings() {
     return (int) Math.max(0, doublings - (clock.nanos() - doubledAt) / TIMEOUT_HALF_LIFE_NANOS);

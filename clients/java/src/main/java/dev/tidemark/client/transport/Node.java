@@ -115,7 +115,8 @@ public final class Node {
     }
     var connection = connections.get(lane);
     if (connection == null || !connection.isOpen()) {
-      connection = new Connection(address, credentials, InetAddress::getAllByName, traffic);
+      Runnable onHold = lane == Lane.QUICK ? liveness::noteHoldNotice : () -> {};
+      connection = new Connection(address, credentials, InetAddress::getAllByName, traffic, onHold);
       connections.put(lane, connection);
     }
     return connection;

@@ -28,8 +28,9 @@ final class SendQueue {
     notifyAll();
   }
 
-  synchronized void remove(Call call) {
-    queueOf(call).remove(call.id());
+  /** Returns whether it was still here. */
+  synchronized boolean remove(Call call) {
+    return queueOf(call).remove(call.id()) != null;
   }
 
   private Map<Long, Call> queueOf(Call call) {

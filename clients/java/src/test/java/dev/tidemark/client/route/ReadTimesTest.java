@@ -3,9 +3,13 @@ package dev.tidemark.client.route;
 import static dev.tidemark.client.route.ReadTimes.Side.PRIMARY;
 import static dev.tidemark.client.route.ReadTimes.Side.STANDBY;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.route.ReadTimes.End;
+import dev.tidemark.client.route.ReadTimes.Side;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -21,6 +25,7 @@ class ReadTimesTest {
   private static final long START = Long.MIN_VALUE / 2;
 
   private final ReadTimes times = new ReadTimes(START, 5 * MS, false);
+  private int refusals;
 
   /** Of 100 reads a second for a minute, how many go to the standby. */
   private static int standbyReads(
@@ -36,6 +41,7 @@ class ReadTimesTest {
       long now = START + 10 * MS * read;
       var side = times.choose(now);
       int ms = (side == PRIMARY ? primaryMsOfRead : standbyMsOfRead).applyAsInt(read);
+      times.begin(now, side);
       times.note(now, side, Math.max(ms, 1) * MS, ms == REFUSES ? End.FAILED : End.ANSWERED);
       count += side == STANDBY ? 1 : 0;
     }
@@ -105,14 +111,69 @@ class ReadTimesTest {
   void aHedgeThatLosesIsNotRepeatedByTheNextRead() {
     times.note(START, PRIMARY, 1000 * MS, End.ANSWERED);
     times.note(START, STANDBY, 680 * MS, End.DROPPED);
-    assertEquals(PRIMARY, times.chooseAfter(START, PRIMARY, 1000 * MS));
+    assertFalse(times.isOverdue(PRIMARY, 1000 * MS));
   }
 
   @Test
   void aReadThatWaitsIsHedgedOnlyAfterLongerThanObjectStorageTakes() {
-    assertEquals(PRIMARY, times.chooseAfter(START, PRIMARY, 300 * MS));
-    assertEquals(STANDBY, times.chooseAfter(START, PRIMARY, 330 * MS));
+    assertFalse(times.isOverdue(PRIMARY, 300 * MS));
+    assertTrue(times.isOverdue(PRIMARY, 330 * MS));
     assertEquals(PRIMARY, times.choose(START));
+  }
+
+  /**
+   * The mean milliseconds of a batch of ten reads, with a pause after each batch. Each node does
+   * one read at a time, and the primary takes 2 ms for it.
+   */
+  private long batchMs(int standbyMs, long pauseMs) {
+    record Read(Side side, long took) {}
+    long now = START;
+    for (int batch = 0; batch < 200; batch++, now += pauseMs * MS) {
+      var reads = new ArrayList<Read>();
+      long[] queues = {0, 0};
+      while (reads.size() < 10) {
+        var side = times.choose(now);
+        times.begin(now, side);
+        queues[side.ordinal()] += (side == PRIMARY ? 2 : Math.max(standbyMs, 0)) * MS;
+        reads.add(new Read(side, queues[side.ordinal()]));
+      }
+      reads.sort(Comparator.comparing(Read::took));
+      for (var read : reads) {
+        boolean isRefused = read.side == STANDBY && standbyMs == REFUSES;
+        times.note(now + read.took, read.side, read.took, isRefused ? End.FAILED : End.ANSWERED);
+        refusals += isRefused ? 1 : 0;
+      }
+      now += reads.get(9).took;
+    }
+    return (now - START) / 200 / MS - pauseMs;
+  }
+
+  @Test
+  void aTaskThatIsBehindHasBothNodesWorkForIt() {
+    assertTrue(batchMs(2, 0) < 14);
+  }
+
+  @Test
+  void aTaskThatKeepsUpSendsNoBatchToTwoNodes() {
+    assertEquals(20, batchMs(2, 30));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 100, REFUSES})
+  void aStandbyThatIsSlowOrRefusesHardlyHoldsUpATaskThatIsBehind(int standbyMs) {
+    long ms = batchMs(standbyMs, 0);
+    assertTrue(ms < 30 && refusals < 100, ms + " ms and " + refusals + " refusals");
+  }
+
+  @Test
+  void aReadInALongQueueIsNotOverdueAndAPauseOfTheWorkerIsSoonForgotten() {
+    times.note(START, PRIMARY, 60_000 * MS, End.ANSWERED);
+    assertFalse(times.isOverdue(PRIMARY, 1200 * MS));
+    assertTrue(times.isOverdue(PRIMARY, 1300 * MS));
+    for (int read = 0; read < 30; read++) {
+      times.note(START, PRIMARY, MS, End.ANSWERED);
+    }
+    assertTrue(times.isOverdue(PRIMARY, 330 * MS));
   }
 
   @Test
