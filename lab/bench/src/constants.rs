@@ -85,7 +85,7 @@ pub(crate) const PAUSE_BARRIER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What a task that is behind polls at once. Kafka's default is 500.
 pub(crate) const MAX_BATCH_PAYMENTS: u64 = 512;
-/// While a read stalls, a task prefetches its batch and the next.
+/// A task that is behind, or whose read stalls, prefetches for this many of the payments that are due.
 pub(crate) const MAX_PREFETCH_PAYMENTS: u64 = 2 * MAX_BATCH_PAYMENTS;
 /// A read that takes this long probably waits for object storage, so the task drops it, prefetches
 /// for later input, and reads again.

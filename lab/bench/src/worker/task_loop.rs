@@ -87,6 +87,9 @@ impl<S: ReadAll> TaskLoop<S> {
         while !task.shared.finishing.get() {
             let (polled_at, due) = task.polled;
             if task.open.end < due || task.shared.now() >= task.ticker.after(polled_at) {
+                if task.open.end < due && ticks.is_alone_behind(task.task) {
+                    task.announce_backlog();
+                }
                 yield_now().await;
                 task.poll(task.shared.now());
             } else {
@@ -197,8 +200,8 @@ impl<S: ReadAll> TaskLoop<S> {
 
     /// Reads the batch, and says whether that took a node.
     ///
-    /// To prefetch, it must drop the read, which may waste a request. So only a read that is far
-    /// slower than the last one is dropped, and each try gets twice the time.
+    /// To prefetch, it must drop the read, and look up again what it has found. So only a read that is
+    /// far slower than the last one is dropped, and each try gets twice the time.
     async fn read(&mut self) -> Outcome<S> {
         let mut timeout = READ_STALL.max(4 * self.last_read);
         // The worker's tick may have made the first try.
@@ -210,14 +213,21 @@ impl<S: ReadAll> TaskLoop<S> {
                     return outcome;
                 }
             }
-            // The batch is prefetched too, so that the next try waits for it and does not ask again.
-            let end =
-                self.arrivals.due_by(self.shared.now()).min(self.open.end + MAX_PREFETCH_PAYMENTS);
-            let ahead = self.prefetched.max(self.open.end)..end;
+            self.announce_backlog();
+            timeout *= 2;
+        }
+    }
+
+    /// Tells the state which of the payments that are due it is going to read next.
+    fn announce_backlog(&mut self) {
+        let polled = self.open.end + self.batch.len() as u64;
+        let end =
+            self.arrivals.due_by(self.shared.now()).min(self.open.end + MAX_PREFETCH_PAYMENTS);
+        let ahead = self.prefetched.max(polled)..end;
+        if !ahead.is_empty() {
             let payments: Vec<_> = ahead.map(|position| self.input.payment(position)).collect();
             self.state.prefetch(&payments);
-            self.prefetched = self.prefetched.max(end);
-            timeout *= 2;
+            self.prefetched = end;
         }
     }
 

@@ -3,7 +3,7 @@
 //! A task leaves the ticks for whatever may make it wait: a commit, a backlog, a stalled read. So it
 //! delays no other.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
 
@@ -39,6 +39,8 @@ pub(super) struct Ticks<S: ReadAll> {
     /// They wait for the next tick.
     joined: RefCell<Vec<Joined<S>>>,
     has_joined: Notify,
+    /// The task that was last found behind.
+    last_behind: Cell<Option<u32>>,
 }
 
 /// A task that the ticks run. It goes back to its own loop when this is dropped.
@@ -72,7 +74,14 @@ impl<S: ReadAll> Drop for Joined<S> {
 
 impl<S: ReadAll> Ticks<S> {
     pub fn new(shared: Rc<Shared>) -> Rc<Self> {
-        Rc::new(Self { shared, joined: RefCell::default(), has_joined: Notify::new() })
+        let (joined, has_joined, last_behind) = Default::default();
+        Rc::new(Self { shared, joined, has_joined, last_behind })
+    }
+
+    /// For a `task` that is about to read a batch of its backlog: whether no other has done so since its last.
+    /// Otherwise those keep the worker busy while it waits, and a prefetch would only cost CPU.
+    pub fn is_alone_behind(&self, task: u32) -> bool {
+        self.last_behind.replace(Some(task)) == Some(task)
     }
 
     /// Runs `task` from the next tick on, until it has something else to do.
