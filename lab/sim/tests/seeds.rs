@@ -51,6 +51,9 @@ const REGRESSIONS: &[u64] = &[
     2_000_000_701_016,
     2_000_000_702_241,
     2_000_000_806_318,
+    2_000_008_000_154,
+    2_000_077_000_138,
+    4_000_077_000_049,
 ];
 
 /// If a change to the store or the workload makes one of these unreachable, passing means less.
