@@ -27,4 +27,4 @@ The review had proposed three other things. None was built, since none can end t
 
 **Cost.** One more read of the changelog at the start of a task whose store was behind.
 
-**Left open.** A wrong marker in an output or repartition topic, which the client never reads back. `anOutputThatHasLostItsCommitMarkerLacksAResult` has the broker write that marker, and is expected to fail. A store that has the aborted rows is right, but differs from its changelog, as `verify` shows. A Rust task has neither check.
+**Left open.** A wrong marker in an output or repartition topic, which the client never reads back. `anOutputThatHasLostItsCommitMarkerLacksAResult` has the broker write that marker, and is expected to fail. A store that has the aborted rows is right, but differs from its changelog, as `verify` shows. A Rust task has [checks of its own](rust-task-goes-on-after-a-torn-transaction.md).

@@ -23,6 +23,17 @@ pub trait Changelog: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Refuses a replay of these offsets that would not give what their owners have committed, in a log
+    /// that can apply a transaction in part. It comes first, since a store does not remember what it has passed.
+    async fn check_replay(
+        &self,
+        _: &PartitionId,
+        _from: Offset,
+        _until: Offset,
+    ) -> Result<(), LogError> {
+        Ok(())
+    }
+
     /// What the log holds of a partition now. Fences nobody.
     async fn extent(&self, partition: &PartitionId) -> Result<Extent, LogError>;
 

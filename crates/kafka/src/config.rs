@@ -52,6 +52,13 @@ pub struct KafkaConfig {
     pub timeout: Duration,
 }
 
+/// Whether a consumer also gets aborted records, and those of open transactions.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Isolation {
+    Committed,
+    Uncommitted,
+}
+
 impl KafkaConfig {
     /// For the brokers at `servers`, which has commas between them.
     pub fn new(servers: &str) -> Self {
@@ -81,7 +88,7 @@ impl KafkaConfig {
 
     /// It never joins `group`.
     pub(crate) fn consumer(&self, group: &str) -> Result<Disposable<BaseConsumer>, LogError> {
-        self.consumer_with_wait(group, FETCH_WAIT)
+        self.consumer_with_wait(group, FETCH_WAIT, Isolation::Committed)
     }
 
     /// The same, whose fetches a broker may hold for `fetch_wait`, unless the user has set that.
@@ -89,10 +96,15 @@ impl KafkaConfig {
         &self,
         group: &str,
         fetch_wait: Duration,
+        isolation: Isolation,
     ) -> Result<Disposable<BaseConsumer>, LogError> {
         let wait_ms = fetch_wait.as_millis().to_string();
         let defaults = [&CONSUMER_DEFAULTS[..], &[("fetch.wait.max.ms", &wait_ms)]].concat();
-        self.layered(&defaults, &CONSUMER_FIXED)
+        let isolation = match isolation {
+            Isolation::Committed => READ_COMMITTED,
+            Isolation::Uncommitted => READ_UNCOMMITTED,
+        };
+        self.layered(&defaults, &[&CONSUMER_FIXED[..], &[isolation]].concat())
             .set("group.id", group)
             .create()
             .map(Disposable::new)

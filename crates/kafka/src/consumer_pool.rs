@@ -14,6 +14,7 @@ use tidemark_protocol::Offset;
 
 use crate::blocking_calls::{Disposable, coded_error, log_error};
 use crate::changelog::Shared;
+use crate::config::Isolation;
 use crate::constants::{FETCH_WAIT, MAX_IDLE_CONSUMERS, POLL_TIMEOUT, TIERED_FETCH_WAIT};
 use crate::librdkafka_ffi::Polled;
 use crate::{KafkaConfig, StoreFormat};
@@ -56,10 +57,22 @@ impl ConsumerPool {
         until: Offset,
         take: impl FnMut(&Polled<'_>) -> Result<bool, LogError>,
     ) -> Result<Offset, LogError> {
+        self.read_with(shared, Isolation::Committed, from, until, take)
+    }
+
+    /// The same at any `isolation`.
+    pub(crate) fn read_with(
+        &self,
+        shared: &Shared,
+        isolation: Isolation,
+        from: Position,
+        until: Offset,
+        take: impl FnMut(&Polled<'_>) -> Result<bool, LogError>,
+    ) -> Result<Offset, LogError> {
         let config = &shared.config;
         let is_tiered = self.reads_tiered_storage.load(Relaxed);
         let fetch_wait = if is_tiered { TIERED_FETCH_WAIT } else { FETCH_WAIT };
-        let consumer = self.consumer_at(config, &from, fetch_wait)?;
+        let consumer = self.consumer_at(config, &from, (fetch_wait, isolation))?;
         let (offset, refusal) = poll(&consumer, (from.offset, until), config.timeout / 2, take)?;
         if let Some(refusal) = refusal {
             // A deposed leader refuses what is beyond its own end. The next consumer may ask another.
@@ -67,6 +80,11 @@ impl ConsumerPool {
         }
         if offset == from.offset && offset < until && self.has_tiered_topics.load(Relaxed) {
             self.reads_tiered_storage.store(true, Relaxed);
+        }
+        // Reads of aborted records are too rare to keep a consumer for.
+        if isolation == Isolation::Uncommitted {
+            consumer.unassign().map_err(log_error)?;
+            return Ok(offset);
         }
         let next = (offset < until).then_some(Position { offset, ..from });
         if next.is_none() {
@@ -96,9 +114,11 @@ impl ConsumerPool {
         &self,
         config: &KafkaConfig,
         position: &Position,
-        fetch_wait: Duration,
+        (fetch_wait, isolation): (Duration, Isolation),
     ) -> Result<Disposable<BaseConsumer>, LogError> {
-        let pooled = {
+        let pooled = if isolation == Isolation::Uncommitted {
+            None
+        } else {
             let mut idle = self.idle.lock();
             let at = |next| idle.iter().position(|pooled| pooled.next.as_ref() == next);
             let index =
@@ -110,7 +130,7 @@ impl ConsumerPool {
                 return Ok(consumer);
             }
             Some(pooled) => pooled.consumer,
-            None => config.consumer_with_wait(GROUP, fetch_wait)?,
+            None => config.consumer_with_wait(GROUP, fetch_wait, isolation)?,
         };
         let (mut list, offset) = (TopicPartitionList::new(), position.offset.0.cast_signed());
         list.add_partition_offset(

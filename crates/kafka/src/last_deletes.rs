@@ -11,12 +11,10 @@ use std::collections::BTreeMap;
 use std::ffi::CStr;
 
 use tidemark_client::LogError;
-use tidemark_protocol::{Offset, PartitionId, Record, RecordsBuilder, Segment, TaskId, Timestamp};
+use tidemark_protocol::{Offset, PartitionId, Record, RecordsBuilder, Segment, Timestamp};
 
-use crate::StoreFormat;
 use crate::blocking_calls::invalid;
 use crate::changelog::{Shared, Topic};
-use crate::positions::{Found, SavedPosition, positions_name};
 
 /// The header of a position's record that holds [`LastDeletes`]. Earlier versions ignore it.
 pub(crate) const LAST_DELETES_HEADER: &CStr = c"tidemark-last-deletes";
@@ -67,7 +65,8 @@ impl Shared {
         (partition, topic): (&PartitionId, &Topic),
         segment: Segment,
     ) -> Result<Segment, LogError> {
-        let last = self.last_deletes(&partition.task)?.0.remove(&topic.id);
+        let last_deletes = self.position_if_any(&partition.task)?.last_deletes;
+        let last = last_deletes.unwrap_or_default().0.remove(&topic.id);
         let Some((_, timestamp)) = last.filter(|(offset, timestamp)| {
             (segment.start..segment.end).contains(offset) && *timestamp > segment.records.latest()
         }) else {
@@ -78,15 +77,5 @@ impl Shared {
         // The deleted key is not kept. The topic's id is random, and so is no row's key.
         records.push(Record { key: &topic.id, value: None, timestamp }).map_err(invalid)?;
         Ok(Segment { records: records.finish(), ..segment })
-    }
-
-    /// A position that is gone stops an open, but no other reader of the log.
-    fn last_deletes(&self, task: &TaskId) -> Result<LastDeletes, LogError> {
-        let topic = self.describe(positions_name(&task.job), StoreFormat::Plain)?;
-        let topic = topic.filter(|topic| task.index < topic.partitions);
-        Ok(match topic.map(|topic| SavedPosition::load(self, &topic, task.index)).transpose()? {
-            Some(Found::Saved(saved)) => saved.last_deletes.unwrap_or_default(),
-            _ => LastDeletes::default(),
-        })
     }
 }

@@ -4,6 +4,7 @@
 //! and writes those of jobs that use the Rust client (`producer`), with their input
 //! `positions`. An [`Importer`] fills the store from them. `checkpoints` records when a store
 //! last caught up, since log compaction removes old tombstones, and `last_deletes` keeps their stream time.
+//! By the `commit_links` of its records, `torn_transactions` finds a commit that Kafka has applied only in part.
 //! `topic_settings` reads what brokers say of a topic, and `connection_failures` names a refused login.
 //! `job_inputs` reads the input offsets for a named snapshot, and `job_cut` holds them against the `job_topology`.
 //! By its `clone_plan`, a clone gets `clone_inputs`, `clone_topics` and `clone_rows`.
@@ -19,6 +20,7 @@ mod clone_positions;
 mod clone_producer;
 mod clone_rows;
 mod clone_topics;
+mod commit_links;
 mod config;
 mod connection_failures;
 mod constants;
@@ -46,6 +48,7 @@ mod skipped_records;
 mod store_format;
 mod topic_discovery;
 mod topic_settings;
+mod torn_transactions;
 mod transactions;
 mod upgrade;
 mod zombie_records;

@@ -106,8 +106,9 @@ impl JobPositions {
         let change = |found: &Found| {
             let saved =
                 if let Found::Saved(saved) = found { saved.clone() } else { Default::default() };
-            // The operator knows better, should Kafka have lost records.
-            let saved = SavedPosition { ends: Default::default(), ..saved };
+            // The operator knows better, should Kafka have lost records or torn a transaction.
+            let (ends, linked_from) = Default::default();
+            let saved = SavedPosition { ends, linked_from, ..saved };
             match answer {
                 // The job has fewer tasks than it once had.
                 PositionAnswer::Keep | PositionAnswer::Set(_) if changelogs.is_empty() => None,

@@ -13,6 +13,7 @@ use crate::earlier_positions::EarlierPositions;
 use crate::last_deletes::LastDeletes;
 use crate::positions::{Found, SavedPosition};
 use crate::producer::KafkaProducer;
+use crate::torn_transactions::OpenedLogs;
 use crate::{KafkaLog, StoreFormat};
 
 /// What a saved position means for a task that opens with certain changelogs.
@@ -51,8 +52,8 @@ pub(crate) async fn resume(
     (own, extents): (&[Topic], &[Extent]),
     positions: &Topic,
 ) -> Result<SavedPosition, LogError> {
-    let (positions, index, probe) = (positions.clone(), task.index, producer.first_probe);
-    let load = move |shared: &_| SavedPosition::load_below(shared, &positions, index, probe);
+    let (topic, index, probe) = (positions.clone(), task.index, producer.first_probe);
+    let load = move |shared: &_| SavedPosition::load_below(shared, &topic, index, probe);
     let found = log.call(load).await?;
     let (saved, group) = match found {
         Found::Saved(saved) => (Some(saved), None),
@@ -63,10 +64,12 @@ pub(crate) async fn resume(
             (saved.or(is_new.then(SavedPosition::default)), Some(group))
         }
     };
-    let servers = log.shared.config.properties.get("bootstrap.servers").map_or("ADDR", |it| it);
-    let command = format!("tidemark position {} --kafka {servers}", task.job);
+    let command = log.position_command(&task.job);
     let next = match saved.as_ref().map(|saved| (judge(saved, own), saved)) {
-        Some((Verdict::Take, saved)) => Ok(saved.clone()),
+        Some((Verdict::Take, saved)) => {
+            let logs = OpenedLogs { log, index, changelogs: own, extents };
+            position_of_rows(logs, task, positions, saved).await?
+        }
         Some((Verdict::StartOver, _)) if !has_had_records(log, task, stores, extents).await? => {
             Ok(SavedPosition { last_deletes: Some(LastDeletes::default()), ..Default::default() })
         }
@@ -88,7 +91,7 @@ pub(crate) async fn resume(
              `{command} --task {index} --set POSITION`"
         )),
     };
-    let next = match next {
+    let mut next = match next {
         Ok(next) => next,
         Err(why) => {
             // A newer owner would explain it.
@@ -96,11 +99,38 @@ pub(crate) async fn resume(
             return Err(LogError::Lost(format!("task {index} of {} {why}", task.job)));
         }
     };
-    if group.is_some() || own.iter().any(|topic| !next.names(topic)) {
+    let mut is_news = saved.as_ref() != Some(&next);
+    for (topic, extent) in own.iter().zip(extents) {
+        is_news |= next.begin_links(topic, extent.end) || !next.names(topic);
+    }
+    if group.is_some() || is_news {
         let group = group.map(|group| (group, own.to_vec()));
         producer.save_position(next.clone().tied_to(own), group).await?;
     }
     Ok(next)
+}
+
+/// `saved`, unless Kafka has aborted a later position and committed its rows. The inner error is for an operator.
+async fn position_of_rows(
+    logs: OpenedLogs<'_>,
+    task: &TaskId,
+    positions: &Topic,
+    saved: &SavedPosition,
+) -> Result<Result<SavedPosition, String>, LogError> {
+    let Some(ahead) = logs.ahead_of(saved).await? else { return Ok(Ok(saved.clone())) };
+    if let Some(aborted) = logs.aborted_position(positions, saved).await? {
+        let (job, task) = (&task.job, task.index);
+        tracing::warn!(%job, task, "Kafka has torn a transaction: taking the position of its rows");
+        return Ok(Ok(aborted));
+    }
+    Ok(Err(format!(
+        "has rows of input beyond its position {}, at {ahead}: Kafka has torn a transaction. Start the \
+         job over, or accept those rows with `{} --task {} --set POSITION`. At the same position \
+         their input counts twice",
+        saved.position.unwrap_or_default(),
+        logs.log.position_command(&task.job),
+        task.index
+    )))
 }
 
 /// It may be under a store that the task no longer has.

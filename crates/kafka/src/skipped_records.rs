@@ -27,7 +27,11 @@ impl CommittedEnds {
     }
 
     pub(crate) fn of(&self, topic: &Topic) -> Offset {
-        self.0.get(&topic.id).copied().unwrap_or_default()
+        self.get(topic).unwrap_or_default()
+    }
+
+    pub(crate) fn get(&self, topic: &Topic) -> Option<Offset> {
+        self.0.get(&topic.id).copied()
     }
 
     /// For each changelog its id in 16 bytes, and then the offset in 8, big-endian.

@@ -12,6 +12,7 @@ use tidemark_protocol::{Name, Offset, Records, Timestamp};
 use crate::KafkaLog;
 use crate::blocking_calls::{Disposable, coded_error, invalid, log_error};
 use crate::changelog::Topic;
+use crate::commit_links::{LINK_HEADER, LINKED_HEADER, Link};
 use crate::constants::{LAST_EVENT_TIMEOUT, PRODUCER_POLL_INTERVAL};
 use crate::last_deletes::LAST_DELETES_HEADER;
 use crate::positions::{OwnPositions, POSITION_KEY, SavedPosition};
@@ -92,20 +93,24 @@ impl Transactions {
 
     pub(crate) fn send(&mut self, store: usize, records: &Records) -> Result<(), KafkaError> {
         let (start, written) = (self.ends[store], &mut self.begin()?[store]);
+        let is_first_batch = written.records == 0;
         for record in records.iter() {
             if record.value.is_none() {
                 written.last_delete = Some((Offset(start.0 + written.records), record.timestamp));
             }
             written.records += 1;
         }
-        for record in records.iter() {
-            let mut message = BaseRecord::with_opaque_to(&self.changelogs[store].name, store)
-                .key(record.key)
-                .headers(with_header(
-                    OwnedHeaders::new(),
-                    TIME_HEADER,
-                    &record.timestamp.0.to_be_bytes(),
-                ));
+        let topic = &self.changelogs[store];
+        let after = self.saved.linked_end(topic).expect("an open begins the links");
+        for (index, record) in records.iter().enumerate() {
+            let time = record.timestamp.0.to_be_bytes();
+            let mut headers = with_header(OwnedHeaders::new(), TIME_HEADER, &time);
+            let is_first = is_first_batch && index == 0;
+            if is_first || index + 1 == records.len() {
+                headers = with_header(headers, LINK_HEADER, &Link { after, is_first }.encode());
+            }
+            let mut message =
+                BaseRecord::with_opaque_to(&topic.name, store).key(record.key).headers(headers);
             message.payload = record.value;
             self.enqueue(message)?;
         }
@@ -147,6 +152,7 @@ impl Transactions {
             }
         }
         let mut headers = with_header(OwnedHeaders::new(), ENDS_HEADER, &self.saved.ends.encode());
+        headers = with_header(headers, LINKED_HEADER, &self.saved.linked_from.encode());
         if let Some(last_deletes) = &mut self.saved.last_deletes {
             for (topic, written) in self.changelogs.iter().zip(self.written.iter().flatten()) {
                 if let Some((offset, timestamp)) = written.last_delete {

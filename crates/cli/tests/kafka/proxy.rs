@@ -31,6 +31,8 @@ pub struct Proxy {
     broker: SocketAddr,
     pub address: SocketAddr,
     armed_for: Mutex<Option<[u8; 2]>>,
+    /// A request for the broker, and the kind of request that is to wait for its answer.
+    inserted: Mutex<Option<([u8; 2], Vec<u8>)>>,
     /// It closes each connection that carries a request.
     pub is_down: AtomicBool,
     /// A topic, and the highest offset that it gives for that.
@@ -82,11 +84,13 @@ impl Proxy {
         let (listener, (kept, late)) =
             (TcpListener::bind("127.0.0.1:0").await.unwrap(), mpsc::unbounded_channel());
         let (broker, address) = (world.broker.address(), listener.local_addr().unwrap());
-        let (armed_for, is_down, old_end, is_slow, lacks_offset, gate) = Default::default();
+        let (armed_for, inserted, is_down, old_end, is_slow, lacks_offset, gate) =
+            Default::default();
         let proxy = Arc::new(Self {
             broker,
             address,
             armed_for,
+            inserted,
             is_down,
             old_end,
             is_slow,
@@ -118,6 +122,10 @@ impl Proxy {
         *self.armed_for.lock().unwrap() = Some(key);
     }
 
+    pub fn send_before_next(&self, key: [u8; 2], request: Vec<u8>) {
+        *self.inserted.lock().unwrap() = Some((key, request));
+    }
+
     async fn serve(self: Arc<Self>, client: TcpStream) -> io::Result<()> {
         let (mut requests, replies) = client.into_split();
         let (answers, mut broker) = TcpStream::connect(self.broker).await?.into_split();
@@ -142,6 +150,12 @@ impl Proxy {
                     self.is_down.fetch_or(request[4..6] == PRODUCE, SeqCst);
                     _ = self.kept.send((request, TcpStream::connect(self.broker).await?));
                     return Ok(());
+                }
+                let inserted = self.inserted.lock().unwrap().take_if(|it| request[4..6] == it.0);
+                if let Some((_, inserted)) = inserted {
+                    let mut other = TcpStream::connect(self.broker).await?;
+                    other.write_all(&inserted).await?;
+                    read_frame(&mut other).await?;
                 }
                 if request[4..6] == FETCH && self.is_slow.load(SeqCst) {
                     tokio::time::sleep(Duration::from_secs(2)).await;

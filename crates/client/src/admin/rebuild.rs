@@ -124,6 +124,10 @@ impl Client {
         {
             self.check_none_repeated(log, partition, start, ceiling).await?;
         }
+        // The store may have the only copy of a torn transaction's rows.
+        if description.is_some() {
+            log.check_replay(partition, start, extent.end).await?;
+        }
         let is_timed = log.uses_stream_time(partition, settings).await?;
         let kept = found.filter(|found| found.changelog_id == extent.id.bytes());
         let next = ceiling.or(kept.and_then(|found| found.ceiling).map(Ceiling::from));
