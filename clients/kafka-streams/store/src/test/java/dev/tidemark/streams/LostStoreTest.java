@@ -1,6 +1,7 @@
 package dev.tidemark.streams;
 
 import static java.time.Duration.ofMillis;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -8,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.client.Failure;
+import dev.tidemark.client.Partition;
 import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Wire;
 import dev.tidemark.streams.changelog.CommittedEnds;
@@ -31,6 +33,7 @@ import org.apache.kafka.streams.processor.StateStore;
 import org.apache.kafka.streams.state.KeyValueStore;
 import org.apache.kafka.streams.state.Stores;
 import org.apache.kafka.streams.state.WindowStore;
+import org.apache.kafka.test.TestUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,14 +130,27 @@ class LostStoreTest {
 
   /** Leaves Kafka with only an input offset of that task, which names the store. */
   private void runAndKeepOffsetOf(int task) {
+    runAndKeepOffsetOf(task, 0);
+  }
+
+  /** The same, as if the store's incarnation had been higher by {@code leap}. */
+  private void runAndKeepOffsetOf(int task, long leap) {
     var store = before.start(newStore());
     store.put("trimmed", "1");
     before.commit();
     var stores = List.of(before.ownership().openFeeder());
+    long incarnation = before.partition().incarnation();
+    setIncarnation(incarnation + leap);
     var offset = CommittedEnds.addTo(new OffsetAndMetadata(1), stores, Map.of(), List.of());
+    setIncarnation(incarnation);
     log.inputOffsets = Map.of(new TopicPartition("in", task), offset);
     store.close();
     forgetRecordsAndCheckpoint();
+  }
+
+  private void setIncarnation(long incarnation) {
+    Object state = TestUtils.fieldValue(before.partition(), Partition.class, "state");
+    assertDoesNotThrow(() -> TestUtils.setFieldValue(state, "incarnation", incarnation));
   }
 
   @Test
@@ -165,13 +181,12 @@ class LostStoreTest {
         "never had the store", assertThrows(Failure.class, opener::run));
   }
 
-  /** Expected to fail: see docs/known-issues.md. */
-  @Test
-  void andIfItHadBeenDroppedAsCorruptInAnOldCluster() {
-    var opener = openerAfterAnIncarnationWith(48);
-    var failure =
-        assertThrows(AssertionError.class, () -> assertThrows(Failure.class, opener::run));
-    assertTrue(failure.getMessage().endsWith("but nothing was thrown."), failure.getMessage());
+  /** That drop gives it 2^38 times the placement's version, which a reset raises by 1,024. */
+  @ParameterizedTest
+  @CsvSource({"48", "63"})
+  void andIfItHadBeenDroppedAsCorruptInAnOldCluster(int bit) {
+    runAndKeepOffsetOf(0, 1L << bit);
+    assertStops(newStore());
   }
 
   /** As in a rolling move from RocksDB. All partitions of a changelog have one topic id. */

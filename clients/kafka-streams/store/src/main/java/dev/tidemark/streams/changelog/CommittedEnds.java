@@ -66,6 +66,11 @@ public final class CommittedEnds {
     local.stream()
         .limit(bytes.remaining() / ENTRY_BYTES)
         .forEach(store -> bytes.putLong(localKey(store)).putLong(0));
+    // A restore or a drop can raise an incarnation so far that it hides the changelog in a key.
+    stores.stream()
+        .filter(store -> store.partition.incarnation() >>> Integer.SIZE != 0)
+        .limit(bytes.remaining() / ENTRY_BYTES)
+        .forEach(store -> bytes.putLong(key(store.opened.id(), 0)).putLong(0));
     stores.forEach(store -> putDropped(bytes, store));
     var metadata =
         Base64.getEncoder().encodeToString(Arrays.copyOf(bytes.array(), bytes.position()));
@@ -179,7 +184,10 @@ public final class CommittedEnds {
     return offset != null && find(List.of(offset), store).isPresent();
   }
 
-  /** The same of any store of that changelog whose incarnation has at most so many {@code bits}. */
+  /**
+   * The same of any store of that changelog. In an earlier release's offsets, it finds only one
+   * whose incarnation has at most so many {@code bits}.
+   */
   static boolean namesAnyStore(Collection<OffsetAndMetadata> offsets, Uuid changelog, int bits) {
     LongPredicate isOfIt = key -> (key ^ key(changelog, 0)) >>> bits == 0;
     return offsets.stream().flatMapToLong(offset -> findAll(offset, isOfIt)).count() > 0;

@@ -24,7 +24,7 @@ record LostStore(
     TopicPartition changelog,
     Set<TopicPartition> inputs,
     Extent extent) {
-  /** A restore raises an incarnation by 2^38. */
+  /** For an earlier release's offsets. A restore raises an incarnation by 2^38. */
   private static final int INCARNATION_BITS = 48;
 
   /**
