@@ -117,7 +117,7 @@ impl KafkaLog {
             inputs: Vec::from_iter(inputs),
             internal_inputs: internal.clone(),
             outputs: internal,
-            chooses_outputs: false,
+            ..Subtopology::default()
         };
         let is_transactional = !self.has_plain_last_record(stores).await?;
         let subtopologies = vec![only];

@@ -7,6 +7,7 @@ import dev.tidemark.client.Range;
 import dev.tidemark.client.Row;
 import dev.tidemark.client.RowIterator;
 import dev.tidemark.client.Wire;
+import dev.tidemark.streams.internals.JobTopology;
 import dev.tidemark.streams.rows.RowLayout;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Spliterators.AbstractSpliterator;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -33,7 +35,12 @@ import org.apache.kafka.streams.errors.StreamsException;
 record ExternalStore<K, V>(Source<K, V> source, int first, int count, Map<Integer, Long> offsets) {
   /** Serdes get the changelog's {@code topic}, as in the job. */
   record Source<K, V>(
-      Client client, Wire.Partition id, String topic, Serde<K> keys, Serde<V> values) {
+      Client client,
+      Wire.Partition id,
+      RowLayout layout,
+      String topic,
+      Serde<K> keys,
+      Serde<V> values) {
     Wire.Partition id(int partition) {
       return id.toBuilder().setTask(partition).build();
     }
@@ -49,7 +56,7 @@ record ExternalStore<K, V>(Source<K, V> source, int first, int count, Map<Intege
       Serde<K> keys,
       Serde<V> values) {
     var id = Wire.Partition.newBuilder().setJob(job).setStore(layout.storeName(name)).build();
-    var source = new Source<>(client, id, job + "-" + name + "-changelog", keys, values);
+    var source = new Source<>(client, id, layout, job + "-" + name + "-changelog", keys, values);
     var store = new ExternalStore<>(source, 0, count, Map.of());
     if (count < 1 || store.exists(count)) {
       throw new StreamsException(
@@ -136,7 +143,37 @@ record ExternalStore<K, V>(Source<K, V> source, int first, int count, Map<Intege
     // Times are compared without their sign, so this is right even if it overflows.
     var range =
         new Range(RowLayout.bound(bytes, Math.max(0, from)), RowLayout.bound(bytes, to + 1));
-    return new Rows(partitionOf(bytes), 1, range, reverse).stream();
+    int partition = partitionOf(bytes);
+    return new Rows(partition, 1, range, reverse).stream().filter(new Unexpired(partition));
+  }
+
+  /**
+   * Nodes keep windows and sessions for longer than their job shows them. It asks once a row has
+   * come, so that stream time is no older than the rows.
+   */
+  private final class Unexpired implements Predicate<Row> {
+    private final int partition;
+
+    /** Rows of this time or earlier are hidden. Null until it has asked. */
+    private Long expired;
+
+    Unexpired(int partition) {
+      this.partition = partition;
+    }
+
+    @Override
+    public boolean test(Row row) {
+      if (expired == null) {
+        expired = call(this::ask);
+      }
+      return source.layout.time(row.key) > expired;
+    }
+
+    private long ask() {
+      var found = source.client.describeFromMemory(source.id(partition));
+      long shownForMs = JobTopology.shownForMs(found.getTopology(), source.topic);
+      return shownForMs == 0 ? -1 : found.getStreamTimeMs() - shownForMs;
+    }
   }
 
   Stream<Row> scanAll(Range range) {

@@ -15,6 +15,7 @@ import dev.tidemark.streams.migration.BuiltStores;
 import dev.tidemark.streams.migration.CheckpointFiles;
 import dev.tidemark.streams.migration.StoreMoves;
 import dev.tidemark.streams.migration.UnloggedStores;
+import dev.tidemark.streams.rows.StoreSpec;
 import dev.tidemark.streams.thread.AdminWrapper;
 import dev.tidemark.streams.thread.ConsumerWrapper;
 import dev.tidemark.streams.thread.ProducerWrapper;
@@ -56,7 +57,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
   private KafkaClientSupplier clients;
   private Map<String, Object> adminConfig;
   private Map<String, Object> restoreConfig;
-  private Set<String> stores = Set.of();
+  private Map<String, StoreSpec> stores = Map.of();
 
   /** Null until the instance's first thread is made. */
   private Set<Integer> unloggedSubtopologies;
@@ -99,7 +100,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
   @Override
   public synchronized Admin getAdmin(Map<String, Object> props) {
     stores = BuiltStores.take();
-    CheckpointFiles.resetAll(settings, stores);
+    CheckpointFiles.resetAll(settings, stores.keySet());
 
     adminConfig = props;
     return AdminWrapper.around(clients.getAdmin(props));
@@ -145,7 +146,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
 
   private synchronized Set<Integer> unloggedSubtopologies(Map<String, Object> consumerConfig) {
     if (unloggedSubtopologies == null) {
-      unloggedSubtopologies = UnloggedStores.find(settings, consumerConfig, stores);
+      unloggedSubtopologies = UnloggedStores.find(settings, consumerConfig, stores.keySet());
     }
     return unloggedSubtopologies;
   }
@@ -191,10 +192,12 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
               && unlogged.isEmpty()
               && !consumerConfig.containsKey(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG);
       var topology = TopologyInternals.ofConsumer(consumerConfig);
-      moves = topology == null ? null : new StoreMoves(contexts.worker, topology, stores);
+      moves = topology == null ? null : new StoreMoves(contexts.worker, topology, stores.keySet());
       if (topology != null) {
+        var shownForMs = new HashMap<String, Long>();
+        stores.forEach((name, spec) -> shownForMs.put(settings.changelog(name), spec.shownForMs()));
         contexts.worker.changelogs.topology =
-            new JobTopology(topology, settings.transactional())::declaration;
+            new JobTopology(topology, settings.transactional(), shownForMs)::declaration;
       }
     }
     contexts.worker.threads = threads;

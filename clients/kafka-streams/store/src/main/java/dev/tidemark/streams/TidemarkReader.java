@@ -25,8 +25,8 @@ import org.apache.kafka.streams.kstream.internals.SessionWindow;
  * only committed rows, and may be shared by any number of threads.
  *
  * <p>A read throws {@link InvalidStateStoreException} if it may work later, and otherwise a {@link
- * StreamsException}. Close each stream that it returns. Windows and sessions are shown until the
- * nodes drop them, which is somewhat after the job's retention.
+ * StreamsException}. Close each stream that it returns. Windows and sessions expire as they do for
+ * the job's interactive queries.
  */
 public final class TidemarkReader implements AutoCloseable {
   private final String job;

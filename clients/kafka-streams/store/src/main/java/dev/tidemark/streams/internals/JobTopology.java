@@ -1,7 +1,10 @@
 package dev.tidemark.streams.internals;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tidemark.client.Failure;
 import dev.tidemark.client.Wire;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -12,6 +15,7 @@ import org.apache.kafka.streams.processor.internals.TopologyMetadata;
 /**
  * The topics that a job reads, writes and logs to. Each open declares them, since their names alone
  * do not tell {@code tidemark snapshot create} whether a clone would have all that it needs.
+ * External readers learn from it when windows expire.
  */
 public final class JobTopology {
   private final InternalTopologyBuilder builder;
@@ -22,7 +26,12 @@ public final class JobTopology {
 
   private final Set<String> globalInputs = new TreeSet<>();
 
-  public JobTopology(InternalTopologyBuilder builder, boolean isTransactional) {
+  /** By changelog: see {@link #shownForMs(ByteString, String)}. */
+  private final Map<String, Long> shownForMs;
+
+  public JobTopology(
+      InternalTopologyBuilder builder, boolean isTransactional, Map<String, Long> shownForMs) {
+    this.shownForMs = shownForMs;
     this.builder = builder;
     this.isTransactional = isTransactional;
     var description = builder.describe();
@@ -46,13 +55,35 @@ public final class JobTopology {
     builder
         .subtopologyToTopicsInfo()
         .forEach(
-            (id, topics) ->
-                job.addSubtopologiesBuilder()
-                    .addAllChangelogs(new TreeSet<>(topics.stateChangelogTopics.keySet()))
-                    .addAllInputs(new TreeSet<>(topics.sourceTopics))
-                    .addAllInternalInputs(new TreeSet<>(topics.repartitionSourceTopics.keySet()))
-                    .addAllOutputs(new TreeSet<>(topics.sinkTopics))
-                    .setChoosesOutputs(choosingOutputs.contains(id)));
+            (id, topics) -> {
+              var changelogs = new TreeSet<>(topics.stateChangelogTopics.keySet());
+              job.addSubtopologiesBuilder()
+                  .addAllChangelogs(changelogs)
+                  .addAllShownForMs(
+                      changelogs.stream().map(it -> shownForMs.getOrDefault(it, 0L)).toList())
+                  .addAllInputs(new TreeSet<>(topics.sourceTopics))
+                  .addAllInternalInputs(new TreeSet<>(topics.repartitionSourceTopics.keySet()))
+                  .addAllOutputs(new TreeSet<>(topics.sinkTopics))
+                  .setChoosesOutputs(choosingOutputs.contains(id));
+            });
     return job.build().toByteString();
+  }
+
+  /**
+   * For how much stream time the job shows a window or a session of this {@code changelog}. It is 0
+   * if the {@code declaration} does not say.
+   */
+  public static long shownForMs(ByteString declaration, String changelog) {
+    try {
+      for (var part : Wire.Topology.parseFrom(declaration).getSubtopologiesList()) {
+        int at = part.getChangelogsList().indexOf(changelog);
+        if (at >= 0 && at < part.getShownForMsCount()) {
+          return part.getShownForMs(at);
+        }
+      }
+      return 0;
+    } catch (InvalidProtocolBufferException e) {
+      throw Failure.malformed("its job's topology cannot be parsed");
+    }
   }
 }

@@ -1,8 +1,8 @@
 package dev.tidemark.streams.migration;
 
 import dev.tidemark.streams.rows.StoreSpec;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * The stores from Tidemark's suppliers that this thread has built and not started. Streams builds
@@ -10,20 +10,21 @@ import java.util.Set;
  * are before it has tasks.
  */
 public final class BuiltStores {
-  private static final ThreadLocal<Set<String>> BUILT = ThreadLocal.withInitial(HashSet::new);
+  private static final ThreadLocal<Map<String, StoreSpec>> BUILT =
+      ThreadLocal.withInitial(HashMap::new);
 
   private BuiltStores() {}
 
   public static void add(StoreSpec spec) {
-    BUILT.get().add(spec.name());
+    BUILT.get().put(spec.name(), spec);
   }
 
   public static void remove(StoreSpec spec) {
     BUILT.get().remove(spec.name());
   }
 
-  /** Removes all, and returns their names. */
-  public static Set<String> take() {
+  /** Removes all, and returns them by name. */
+  public static Map<String, StoreSpec> take() {
     var built = BUILT.get();
     BUILT.remove();
     return built;

@@ -61,6 +61,18 @@ public record StoreSpec(
     return keptMs == 0 || Long.compareUnsigned(keptMs, retentionMs + segmentMs()) >= 0;
   }
 
+  /**
+   * Kafka's stores hide a window or a session once stream time is this far past it. One that is
+   * emitted on close stays 1 ms longer. It is 0 for a key-value store.
+   */
+  public long shownForMs() {
+    return switch (layout) {
+      case KEY_VALUE -> 0;
+      case SESSION -> retentionMs;
+      case WINDOW -> Math.max(retentionMs, retentionMs + (emitsFinal ? 1 : 0));
+    };
+  }
+
   /** The start of the oldest segment that RocksDB's store has at this stream time. */
   public long firstSegment(long streamTime) {
     return (streamTime - retentionMs) / segmentMs() * segmentMs();

@@ -119,9 +119,8 @@ public final class RemoteWindowStore extends RemoteTimedStore
     return duplicates;
   }
 
-  /** Kafka keeps windows that are emitted on close 1 ms longer. */
   private long earliest() {
-    return Math.max(0, expired() + (spec.emitsFinal() ? 0 : 1));
+    return Math.max(0, streamTime() - spec.shownForMs() + 1);
   }
 
   /**
