@@ -269,7 +269,7 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 | P174 | Taking `compact` out of a topic's policy does not hide a forgotten delete. | repair: When a log covers | Once an open has found the topic compacted. | held | Java tests | `91aaf029` |
 | P175 | A timestamp ceiling does not pass to a log that is made anew. | repair: Stream time | | held | cases | `0691778f` |
 | P176 | `rebuild` and `import` stop before a zombie's records. | kafka-streams: At least once | | held | cases. The late record was a copy of an earlier owner's. P190 has replaced the warning about `at_least_once` | `0691778f` |
-| P177 | With `exactly_once_v2`, a store on disk with logging off stops the job at its start. | kafka-streams: Stores with logging off | Unless `tidemark.allow.unlogged.loss` names it, or `enable.transactional.statestores` is set. | held | cases. Key-value, window and versioned stores | `3bec9320` |
+| P177 | With `exactly_once_v2`, a store on disk with logging off stops the job at its start. | kafka-streams: Stores with logging off | Unless `tidemark.allow.unlogged.loss` names it. | held | cases. Key-value, window and versioned stores | `3bec9320` |
 | P178 | Uncommitted writes are committed once they take a quarter of `tidemark.memory.bytes`. Punctuators wait once all writes take 7/8. | kafka-streams: Speed, When things fail | A transaction cannot end within a record or a punctuator's call. | held | Java tests | `91aaf029` |
 | P179 | With transactions, a record that writes more than the heap can hold stops the job, and nothing is lost. | kafka-streams: When things fail | | held | Java tests | `91aaf029` |
 | P180 | Each kind of read of a Streams job costs what the guide's table says. | kafka-streams: Speed | | held | cases. Key-value stores, and neither prefix scans nor writes ahead of an iterator | `0691778f` |
@@ -412,7 +412,7 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 | --- | --- | --- | --- | --- | --- | --- |
 | P258 | Windows that are emitted on close equal RocksDB's, through moves, aborts, imports, rebuilds, restores, clones and a mixed upgrade. | kafka-rows: The index by time | | held | emissions, the comparison | `2531ec0b` |
 | P259 | A task whose windows all have an index does not scan its store after a move. | the changelog | | held | Java tests | `c1b0c904` |
-| P260 | `TidemarkReader` gives only committed rows, at least as fresh as the offset that it names, also while the job is stopped. | kafka-streams: Reading from another service | It may show expired windows: after an import, for up to a day. | held | emissions. Not with tokens | `2531ec0b` |
+| P260 | `TidemarkReader` gives only committed rows, at least as fresh as the offset that it names, also while the job is stopped. | kafka-streams: Reading from another service | It shows expired windows until the job has opened the store. | held | emissions. Not with tokens | `2531ec0b` |
 | P261 | `get` and `scan` of a whole store show keys, windows and values as the job wrote them, or exit with 2. | operations: Looking at state | Each partition has its own offset. | held | emissions. A key-value store was compared whole, and windows only for one key. The job was stopped | `2531ec0b` |
 | P262 | A Streams clone's changelogs have its rows, so it can go back to RocksDB, and be rebuilt and verified. | snapshots: Rolling back | Not with `--never-on-rocksdb`. | held | sequences, emissions | `8e418ef8` |
 | P263 | A clone can be finished after its job was started too early. | snapshots; the job's error | | held | sequences. It was broken on `49f3edf2` | `8e418ef8` |

@@ -139,8 +139,13 @@ class UnloggedStoresTest {
   }
 
   @Test
-  void aJobWhoseFoldersStreamsDoesNotWipeHasNothingToAccept() {
-    start(DevCluster.newJob(), Map.of("enable.transactional.statestores", true));
+  void transactionalStoresAreNoWayRoundThat() {
+    Map<String, Object> settings = Map.of("enable.transactional.statestores", true);
+    assertRefused("The stores [local, rocks] have logging off", DevCluster.newJob(), settings);
+  }
+
+  @Test
+  void aJobWithoutTransactionsHasNothingToAccept() {
     start(DevCluster.newJob(), Map.of("processing.guarantee", "at_least_once"));
   }
 
@@ -295,7 +300,7 @@ class UnloggedStoresTest {
 
     public Outage(List<String> args) {
       if (args.contains("transactional stores")) {
-        more.putAll(Map.of("enable.transactional.statestores", true, ACCEPTS, ""));
+        more.put("enable.transactional.statestores", true);
       }
     }
 

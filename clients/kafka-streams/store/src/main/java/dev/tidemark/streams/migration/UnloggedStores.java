@@ -27,8 +27,8 @@ public final class UnloggedStores {
   private UnloggedStores() {}
 
   /**
-   * Returns the subtopologies that have such a store. Throws if Streams would erase one whose loss
-   * the job has not accepted.
+   * Returns the subtopologies that have such a store. Throws if a crash can cost one its rows, and
+   * the job has not accepted that.
    *
    * @param ours the stores from Tidemark's suppliers
    */
@@ -59,7 +59,8 @@ public final class UnloggedStores {
     if (!usesTidemark) {
       return Set.of();
     }
-    if (settings.wipesFolders()) {
+    // With enable.transactional.statestores it erases none, but a crash leaves them stale.
+    if (settings.transactional()) {
       checkAccepted(unlogged, settings.acceptedLoss());
     }
     return subtopologies;
@@ -69,7 +70,7 @@ public final class UnloggedStores {
     var refused = unlogged.stream().filter(store -> !accepted.contains(store)).toList();
     if (!refused.isEmpty()) {
       throw new ConfigException(
-          "The stores %s have logging off. With exactly_once_v2, Streams erases them after a crash, and since 4.3 when the job goes back to RocksDB. Copy their rows to stores that have a changelog, or accept their loss by name: %s=%s"
+          "The stores %s have logging off. With exactly_once_v2, they are empty or stale after a crash, and since 4.3 Streams erases them when the job goes back to RocksDB. Copy their rows to stores that have a changelog, or accept their loss by name: %s=%s"
               .formatted(refused, JobSettings.ALLOW_UNLOGGED_LOSS, String.join(",", unlogged)));
     }
   }
