@@ -856,3 +856,11 @@ It recorded nine histories of Rust clients, two of them on Kafka, six of Kafka S
 
 **Leads.** Once the routes had not returned right after a rolling restart. `--memory 4Gb` and `--fill-rate 100Mb` are accepted, though each could mean two things.
 A planner that alone cannot write the placement once left a failing peer its tasks. A node whose GETs fail only above 64 KiB should pass its trial reads.
+
+### Three findings of that review about the checks themselves
+
+| id | finding | what came of it |
+| --- | --- | --- |
+| known-66 | `collapse-3` failed at a load of over 100, with a node missing from its last sample, and its data was not kept. | **Open.** No run under such a load is recorded since, so the cause is unknown. It passed twice on a quiet machine. |
+| known-67 | P11, P13, P269 and P283 had no verdict, and only 68 of the 255 promises that held were checked on the check's last commit. | **Open.** The check above is later, but did not reach 119 promises. [The list](promises.md) still has no verdict for those four. |
+| known-68 | Two slow tests were skipped by default. | Fixed. Neither `a_clone_that_is_paused_at_any_step_changes_no_row_and_no_position` nor `a_thousand_nodes_even_out_a_hundred_thousand_partitions_with_few_requests` is ignored, and `scripts/test` runs both. |
