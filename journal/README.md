@@ -96,6 +96,7 @@ either what was chosen or a target that was missed.
 | [client-cache](client-cache.md) | What did a task cache at first, and how does that stay right? | Rows, absent keys and ranges, updated as records leave the tail. |
 | [assignor](assignor.md) | How does any job get its tasks onto workers that read from few nodes? | Whole workers are dedicated to each primary, by weight, and tasks stay while they fit. |
 | [future-timestamps](future-timestamps.md) | How is one bad timestamp kept from emptying a store? | Clients refuse it by their clocks. For one that is in the log, the manifest keeps a ceiling. |
+| [four-warnings](four-warnings.md) | Do the manual's warnings about timestamps, queries, leftover rows and transactional stores hide wrong answers? | Two did, and are fixed. The others are as on RocksDB, or reach no other reader. |
 | [kafka-streams](kafka-streams.md) | How does a store learn what Streams committed, and hide a round trip from it? | It watches the producer, and learns which keys to prefetch. |
 | [scanned-pages](scanned-pages.md) | Why did a punctuator wait for a node on each delete? | A scan forgot its rows. Its pages are now cached, and keys that come in order are read ahead. |
 | [forgotten-deletes](forgotten-deletes.md) | How does a Streams store know that it has been behind for too long? | By a mark that its owner renews, and never by timestamps in the log. |
@@ -121,6 +122,7 @@ either what was chosen or a target that was missed.
 | [weaker-modes-are-chosen](weaker-modes-are-chosen.md) | What does a Streams job get when Kafka leaves no evidence to guess from? | A stop at its start, until it chooses a guarantee and names the stores that it may lose. |
 | [stop-and-ask](stop-and-ask.md) | What does an open do where Kafka leaves no evidence of a reset, a marker or a trim? | It stops, and names the one command that settles the whole job. |
 | [kafka-import](kafka-import.md) | When may an import go on, from a log that forgets its deletes? | Within half of `delete.retention.ms`, by a mark that is kept in a consumer group. |
+| [torn-transactions](torn-transactions.md) | How does a Rust task know which records it has committed, if Kafka's markers are wrong? | Each transaction names the end of the one before. An open checks the position, and a replay the chain. |
 | [other-brokers](other-brokers.md) | What does a missing topic setting mean, and how is a refused login seen? | Each has one meaning, in one place. Refusals show only in librdkafka's log. |
 
 ## CPU

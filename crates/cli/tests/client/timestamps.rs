@@ -95,6 +95,19 @@ async fn a_record_15_minutes_ahead_does_not_empty_a_store_that_keeps_10() {
     assert_eq!(keys(&mut world.open(&Client::new(config), &specs()).await).await, ["ahead"]);
 }
 
+/// `RocksDbControlsTest` gives Kafka's own window store the same records.
+#[tokio::test]
+async fn one_within_the_bound_expires_only_what_is_a_retention_behind_it() {
+    let (world, now) = (World::start(1, "").await, now_ms());
+    let mut task = world.open(&Client::new(world.config()), &specs()).await;
+    for (key, time_ms) in
+        [("old", now - 550_000), ("young", now - 549_999), ("ahead", now + 50_000)]
+    {
+        save(&mut task, key, time_ms).await;
+    }
+    assert_eq!(keys(&mut task).await, ["ahead", "young"]);
+}
+
 #[tokio::test]
 async fn a_replay_stops_at_a_future_record_until_the_partition_has_a_ceiling() {
     let (world, now) = (World::start(1, "").await, now_ms());

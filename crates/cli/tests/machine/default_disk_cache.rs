@@ -1,6 +1,7 @@
 //! The disk cache of a node that is given no folder for it.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
@@ -57,6 +58,10 @@ async fn each_node_of_a_machine_has_its_own_folder_and_finds_it_again_after_a_ki
 
     // The other's folder is free too, whichever comes first.
     tokio::join!(nodes.0.kill(), nodes.1.kill());
+    let files = folders.iter().flat_map(|folder| list(folder));
+    for left in files.chain([home.path().join(".cache/tidemark")]) {
+        assert_eq!(left.metadata().unwrap().mode() & 0o077, 0, "others may use {left:?}");
+    }
     for node in [&nodes.1, &nodes.0] {
         node.restart().await.unwrap();
         let (log, folder) = (log_of(node), format!("port-{}", node.address().port()));

@@ -2,6 +2,8 @@ package dev.tidemark.flink;
 
 import static dev.tidemark.flink.TestJob.snapshotsOf;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.Client;
 import dev.tidemark.client.DevCluster;
@@ -277,6 +279,20 @@ class SweepTest {
     claimed.getMetadataHandle().discardState();
     claimed.disposeStorageLocation();
     assertEquals(Set.of(), job.storedSnapshots());
+  }
+
+  @Test
+  void itsLastRowsReachNeitherAReaderNorTheOperatorIfThatComesBack() throws Exception {
+    var none = new Sample(subtask).read();
+    var first = checkpoint();
+    // Its flush also saves that the first is complete, which readers wait for.
+    var last = checkpoint();
+    end();
+    assertTrue(job.showsRowsToAReader(DevCluster.LIMIT));
+    first.discard();
+    last.discard();
+    assertFalse(job.showsRowsToAReader(Duration.ofSeconds(3)));
+    assertEquals(none, new Sample(job.sync()).read());
   }
 
   @Test

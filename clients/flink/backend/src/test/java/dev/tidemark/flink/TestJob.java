@@ -1,10 +1,13 @@
 package dev.tidemark.flink;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.Client;
+import dev.tidemark.client.Failure;
+import dev.tidemark.client.Range;
 import dev.tidemark.flink.cluster.Releases;
 import dev.tidemark.flink.cluster.SnapshotPath;
 import dev.tidemark.flink.config.Settings;
@@ -13,6 +16,7 @@ import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.store.StoreNames;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -282,6 +286,20 @@ public final class TestJob extends VersionedTestJob implements AutoCloseable {
       }
     }
     return paths;
+  }
+
+  /** Whether an external reader gets any row of the subtask's first shard within {@code wait}. */
+  boolean showsRowsToAReader(Duration wait) {
+    Releases.flush();
+    var names = StoreNames.of(config.get(TidemarkOptions.JOB), SuiteBackend.SUBTASK);
+    var settings = new Settings(config.clone().set(TidemarkOptions.REQUEST_TIMEOUT, wait));
+    try (var client = new Client(settings.client(Settings.MIN_MEMORY_BYTES))) {
+      var reader = client.reader(names.partition(StoreNames.MAIN, 0), 0);
+      return reader.scan(new Range(new byte[0], null), false).value().hasNext();
+    } catch (Failure refusal) {
+      assertEquals(Failure.Kind.RETRY, refusal.kind(), refusal::toString);
+      return false;
+    }
   }
 
   /** Also checks that Flink would restart the job, and so keep its checkpoints. */

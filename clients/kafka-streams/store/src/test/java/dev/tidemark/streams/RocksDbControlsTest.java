@@ -19,6 +19,7 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.streams.KafkaStreams.State;
 import org.apache.kafka.streams.KeyValue;
@@ -30,6 +31,7 @@ import org.apache.kafka.streams.kstream.TimeWindows;
 import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
 import org.apache.kafka.streams.state.KeyValueStore;
 import org.apache.kafka.streams.state.QueryableStoreTypes;
+import org.apache.kafka.streams.state.Stores;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -222,6 +224,23 @@ class RocksDbControlsTest {
       }
     }
     assertEquals(count, lastOutput("0"));
+  }
+
+  /** A Rust task's store with that retention keeps the same rows. */
+  @Test
+  void onRocksDbARecordAheadOfTheClockExpiresWhatIsARetentionBehindIt() {
+    var supplier =
+        Stores.persistentWindowStore("s", Duration.ofMinutes(10), Duration.ofMillis(1), false);
+    var store = Stores.windowStoreBuilder(supplier, Serdes.String(), Serdes.String());
+    var windows = store.withLoggingDisabled().build();
+    windows.init(FakeStreamThread.mockContext(), windows);
+    long nowMs = System.currentTimeMillis();
+    windows.put("old", "", nowMs - 550_000);
+    windows.put("young", "", nowMs - 549_999);
+    windows.put("ahead", "", nowMs + 50_000);
+    assertNull(windows.fetch("old", nowMs - 550_000));
+    assertEquals("", windows.fetch("young", nowMs - 549_999));
+    windows.close();
   }
 
   @Test
