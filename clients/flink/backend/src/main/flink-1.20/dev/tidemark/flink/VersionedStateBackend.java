@@ -10,7 +10,7 @@ import org.apache.flink.runtime.state.AbstractStateBackend;
 abstract class VersionedStateBackend extends AbstractStateBackend {
   private static final long serialVersionUID = 1;
 
-  VersionedStateBackend(ReadableConfig config) {
+  void configureTracking(ReadableConfig config) {
     latencyTrackingConfigBuilder = latencyTrackingConfigBuilder.configure(config);
   }
 

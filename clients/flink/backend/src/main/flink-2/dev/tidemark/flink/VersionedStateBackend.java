@@ -12,7 +12,7 @@ import org.apache.flink.runtime.state.metrics.SizeTrackingStateConfig;
 abstract class VersionedStateBackend extends AbstractStateBackend {
   private static final long serialVersionUID = 1;
 
-  VersionedStateBackend(ReadableConfig config) {
+  void configureTracking(ReadableConfig config) {
     latencyTrackingConfigBuilder = latencyTrackingConfigBuilder.configure(config);
     sizeTrackingConfigBuilder = sizeTrackingConfigBuilder.configure(config);
   }

@@ -43,9 +43,12 @@ public final class TidemarkStateBackend extends VersionedStateBackend implements
 
   /** Bad settings give an {@link IllegalConfigurationException}, here or in each task. */
   public TidemarkStateBackend(ReadableConfig config, ClassLoader classLoader) {
-    super(config);
     settings = new Settings(config);
     startCheck = StartCheck.run(config, settings);
+    // On another release of Flink, this would fail with an error that explains nothing.
+    if (startCheck.hasPassed()) {
+      configureTracking(config);
+    }
     boolean usesRocksDb =
         startCheck.hasPassed()
             && settings.get(TidemarkOptions.SYNC) == TidemarkOptions.SyncState.ROCKSDB;
@@ -82,8 +85,7 @@ public final class TidemarkStateBackend extends VersionedStateBackend implements
       return besideAsyncState(
           ((AbstractStateBackend) rocksDb).createKeyedStateBackend(parameters), settings);
     }
-    var tracking = tracking(parameters);
-    return new SyncKeyedBackend<>(open(parameters), parameters, tracking);
+    return new SyncKeyedBackend<>(open(parameters), parameters, tracking(parameters));
   }
 
   @Override
