@@ -141,6 +141,7 @@ const GAUGES: &[(&str, &str)] = &[
     ("fill_done_bytes", "What the disk cache's current fill has downloaded."),
     ("fill_left_bytes", "What the node has yet to download to fill its disk cache."),
     ("index_filter_bytes", "Memory in indexes and filters."),
+    ("young_run_bytes", "Memory in runs that the next flushes are going to merge into."),
     ("open_connections", "Authenticated connections."),
     ("heap_bytes", "The allocator's pages that are in use, with their gaps."),
     ("free_heap_bytes", "Free pages that the allocator keeps until memory is short."),

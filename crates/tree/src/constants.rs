@@ -408,6 +408,11 @@ pub const SPILL_FAN_IN: usize = 16;
 /// A flush merges the runs that are due with it if all come to no more than this. The task's tail
 /// waits for it, and this much adds about 0.1 s.
 pub const MAX_MERGING_FLUSH_BYTES: u64 = 8 << 20;
+/// Without a disk cache, the next flush merges into a run that is at most this many times the records
+/// of its own flush. That bounds what is written again.
+pub const YOUNG_RUN_RATIO: u64 = 3;
+/// And that is no larger than this. A GET for each such run is few GETs.
+pub const MAX_YOUNG_RUN_BYTES: u64 = 1 << 20;
 /// A flush of up to this size, which takes a few milliseconds, runs on the thread that makes its requests.
 pub const MAX_INLINE_FLUSH_BYTES: u64 = 4 << 20;
 /// A large flush is split by key into subflushes of at least this size, or of enough to fill an

@@ -283,6 +283,7 @@ impl Forest {
             ("fill_done_bytes", fill_done_bytes),
             ("fill_bytes_per_s", fill_bytes_per_s),
             ("standbys_without_disk_cache", self.standbys_that_do_not_fit()),
+            ("young_run_bytes", resources.memory.used_bytes(Purpose::YoungRuns)),
             ("unflushed_bytes", resources.memory.used_bytes(Purpose::Unflushed)),
             ("buffer_bytes", resources.memory.used_bytes(Purpose::Buffers)),
             ("read_buffer_bytes", resources.reads.lent_bytes()),

@@ -80,6 +80,7 @@ const SITUATIONS: &[&str] = &[
     "primary stopped with a compaction half done",
     "primary without its filters",
     "hot set loaded",
+    "young run in memory",
     "hot set read",
     "hot set saved",
     "idle owner lost its primary",

@@ -56,6 +56,8 @@ async fn without_a_disk_they_come_no_faster_than_gets_can_merge_them_and_all_is_
     let link = SharedLink::new(env, 1 << 30);
     let mut config = Config::new("node".into());
     (config.tree.memory_bytes, config.tree.gets_per_s) = (16 << 20, GETS_PER_S);
+    // No young run stays in memory until the next flush, so each flush costs a GET.
+    config.tree.hot_set_age = COMMIT_EVERY / 2;
     let rig =
         Rig::start_as(config, env.clone(), Storage::new(env.clone(), link.clone()), None).await;
     let partitions = join_all((0..100).map(|task| open(&rig, task))).await;

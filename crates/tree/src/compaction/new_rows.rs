@@ -3,7 +3,9 @@
 use tidemark_env::prefetch;
 use tidemark_protocol::Prefix;
 
-use crate::constants::{FLUSH_PREFETCH_RECORDS, FLUSH_PREFETCH_VALUE_BYTES};
+use crate::constants::{
+    FLUSH_PREFETCH_RECORDS, FLUSH_PREFETCH_VALUE_BYTES, MAX_YOUNG_RUN_BYTES, YOUNG_RUN_RATIO,
+};
 use crate::format::Entry;
 use crate::version::latest_by_key;
 
@@ -25,6 +27,11 @@ impl<'a> NewRows<'a> {
     pub fn new(entries: Vec<Entry<'a>>, size_bytes: u64, are_hot: bool) -> Self {
         let order = latest_by_key(&entries).collect();
         Self { entries, order, position: 0, size_bytes, are_hot }
+    }
+
+    /// The largest run of these rows that the next flush may rewrite.
+    pub fn young_run_bytes(&self) -> u64 {
+        if self.are_hot { (YOUNG_RUN_RATIO * self.size_bytes).min(MAX_YOUNG_RUN_BYTES) } else { 0 }
     }
 
     /// See [`Prefix::guess`].

@@ -141,7 +141,7 @@ impl CompactionScheduler {
 
     /// Reserves the runs that would be compacted with a flush of `record_bytes` as soon as it ended,
     /// if they are small and at hand, and the pacer has room. Merging into those spares an SST and a
-    /// commit, and without a disk cache a GET.
+    /// commit, and without a disk cache a GET. So does the youngest run, whenever that is in memory.
     pub fn reserve_due_runs(&self, record_bytes: u64, meta: &PartitionMeta) -> Vec<Arc<Run>> {
         let mut state = self.state.lock();
         let (version, now) = (self.manifest.version(), meta.stream_time);
@@ -149,21 +149,29 @@ impl CompactionScheduler {
         let is_gone = |run: &&Arc<Run>| meta.tree_settings().expired(run.shape.newest, now);
         let runs = &version.runs[version.runs.iter().take_while(is_gone).count()..];
         let bytes = state.stats.run_bytes(record_bytes);
+        let busy = state.busy(runs);
+        let young = runs[busy..].last().filter(|run| run.is_in_memory());
+        let (older, young) = runs.split_at(runs.len() - usize::from(young.is_some()));
         let flush = RunShape { bytes, oldest: now, newest: now, ..RunShape::default() };
-        let shapes = Vec::from_iter(runs.iter().map(|run| run.shape).chain([flush]));
-        let choice =
-            picker::choose(&shapes, state.busy(runs), meta.tree_settings(), now, &state.stats);
-        let due =
-            choice.filter(|it| it.end == shapes.len()).map_or(&[][..], |it| &runs[it.start..]);
+        let flush = young.first().map_or(flush, |run| RunShape {
+            bytes: run.shape.bytes + bytes,
+            newest: now,
+            ..run.shape
+        });
+        let shapes = Vec::from_iter(older.iter().map(|run| run.shape).chain([flush]));
+        let choice = picker::choose(&shapes, busy, meta.tree_settings(), now, &state.stats);
         let resources = &self.manifest.io.resources;
-        let is_at_hand = match resources.disk {
-            Some(_) => due.iter().flat_map(|run| &run.files).all(|file| file.is_on_disk()),
-            None => !resources.gets.is_scarce(),
+        let is_quick = |due: &&[Arc<Run>]| {
+            let is_at_hand = match resources.disk {
+                Some(_) => due.iter().flat_map(|run| &run.files).all(|file| file.is_on_disk()),
+                None => !resources.gets.is_scarce(),
+            };
+            is_at_hand
+                && input_bytes(due) + bytes <= MAX_MERGING_FLUSH_BYTES
+                && resources.pacer.try_charge(input_bytes(due))
         };
-        let is_quick = is_at_hand && input_bytes(due) + bytes <= MAX_MERGING_FLUSH_BYTES;
-        if !is_quick || !resources.pacer.try_charge(input_bytes(due)) {
-            return Vec::new();
-        }
+        let due = choice.filter(|it| it.end == shapes.len()).map(|it| &runs[it.start..]);
+        let due = due.filter(is_quick).unwrap_or(young);
         state.reserved.extend_from_slice(due);
         due.to_vec()
     }

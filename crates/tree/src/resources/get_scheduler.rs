@@ -28,6 +28,11 @@ const FLUSH_GETS_PARTS: (u32, u32) = (2, 4);
 /// They may be this far ahead of that rate.
 const FLUSH_BURST: Duration = Duration::from_millis(250);
 
+/// Young runs are worth keeping in memory once a GET for each would take this part of the budget.
+const YOUNG_RUN_GETS_PART: u32 = 16;
+/// That is measured over this long, since trees that began together flush together.
+const YOUNG_RUN_WINDOW: Duration = Duration::from_secs(5);
+
 /// Highest first. A permit goes to the priority that [`RESERVED`] names, or else to the highest
 /// that has a queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +78,7 @@ pub struct GetScheduler {
 struct State {
     bucket: TokenBucket,
     flushes: TokenBucket,
+    young_runs: TokenBucket,
     /// In the order of [`Priority`].
     queues: [Queue; 4],
     permits: usize,
@@ -156,6 +162,14 @@ impl GetScheduler {
         let part = if self.has_starved_reads(USED_UP_AFTER) { starved } else { usual };
         let cost = self.interval * part;
         self.state.lock().flushes.try_take(self.env.now(), cost, cost + FLUSH_BURST)
+    }
+
+    /// Counts the run of a small flush. Returns whether a GET for each would be much of the budget.
+    pub fn count_young_run(&self) -> bool {
+        let (now, runs) = (self.env.now(), &mut self.state.lock().young_runs);
+        let are_many = runs.debt(now) > YOUNG_RUN_WINDOW;
+        runs.try_take(now, self.interval * YOUNG_RUN_GETS_PART, 3 * YOUNG_RUN_WINDOW);
+        are_many
     }
 
     pub fn has_queue(&self) -> bool {

@@ -56,6 +56,11 @@ const BUFFERS_FAIR_SHARE: FairShare = FairShare::new(2);
 /// out of the half that other buffers leave.
 const WARMING_RESERVE_PART: u64 = 4;
 
+/// The part of the budget that young runs may take.
+const YOUNG_RUNS_PART: u64 = 8;
+/// One of them may take this part of what is left of that.
+const YOUNG_RUN_FREE_PART: u64 = 16;
+
 /// What the cache and the allocator add to a block.
 const BLOCK_OVERHEAD_BYTES: u64 = 128;
 
@@ -64,6 +69,8 @@ const BLOCK_OVERHEAD_BYTES: u64 = 128;
 pub enum Purpose {
     Unflushed,
     IndexFilter,
+    /// The files that the next flushes are going to merge into.
+    YoungRuns,
     /// The most that running reads, flushes, compactions and downloads may come to hold.
     Buffers,
     /// Cached rows, by their tiers.
@@ -105,6 +112,8 @@ pub struct MemoryBudget {
     pub rows_crowded: Notify,
     /// Wakes the eviction of indexes and filters.
     pub index_filter_crowded: Notify,
+    /// Wakes one young run, which then leaves memory.
+    pub young_runs_crowded: Notify,
     /// Unflushed batches do not give way to the working set.
     pub writers_go_first: AtomicBool,
     /// Wakes work that waits for a grant.
@@ -124,7 +133,7 @@ pub struct MemoryBudget {
     lasting_room_bytes: AtomicU64,
     /// What the caches held at the last fit.
     evictable_bytes: AtomicU64,
-    used_bytes: [AtomicU64; 6],
+    used_bytes: [AtomicU64; 7],
     /// For each [`Class`].
     granted_bytes: Mutex<[u64; 5]>,
     cache_bytes: AtomicU64,
@@ -147,6 +156,7 @@ impl MemoryBudget {
             blocks: Cache::with_options(options, BySize, hasher, lifecycle),
             rows_crowded: Notify::new(),
             index_filter_crowded: Notify::new(),
+            young_runs_crowded: Notify::new(),
             writers_go_first: AtomicBool::default(),
             room_changed: Notify::new(),
             ledger,
@@ -298,6 +308,7 @@ impl MemoryBudget {
         self.lasting_room_bytes.store(lasting_bytes.max(self.calm_room_bytes()), Relaxed);
         self.make_room();
         self.check_index_filters();
+        self.check_young_runs();
         self.room_changed.notify_waiters();
     }
 
@@ -353,6 +364,28 @@ impl MemoryBudget {
     /// How much the block cache can take without evicting.
     pub fn spare_block_bytes(&self) -> u64 {
         self.cache_bytes.load(Relaxed).saturating_sub(self.blocks.weight())
+    }
+
+    /// The largest file that may be kept for the next flush to merge into. Each saves one GET, so as
+    /// their room fills, only smaller ones are worth it.
+    pub fn max_young_run_bytes(&self) -> u64 {
+        let used_bytes = self.used_bytes(Purpose::YoungRuns);
+        self.young_run_room_bytes().saturating_sub(used_bytes) / YOUNG_RUN_FREE_PART
+    }
+
+    /// Has one young run leave memory, if they take too much.
+    pub fn check_young_runs(&self) {
+        if self.used_bytes(Purpose::YoungRuns) > self.young_run_room_bytes() + self.headroom_bytes()
+        {
+            self.young_runs_crowded.notify_one();
+        }
+    }
+
+    /// They take nothing from protected rows, each of which would cost a GET too.
+    fn young_run_room_bytes(&self) -> u64 {
+        let protected_bytes = self.used_bytes(Purpose::ProtectedRows);
+        let left_bytes = self.calm_room_bytes().saturating_sub(protected_bytes);
+        if self.has_disk { 0 } else { left_bytes.min(self.fitted_bytes() / YOUNG_RUNS_PART) }
     }
 
     /// The most that cached rows may take.
@@ -414,7 +447,8 @@ impl MemoryBudget {
     }
 
     fn cache_room_bytes(&self) -> u64 {
-        let others = [Purpose::Unflushed, Purpose::IndexFilter, Purpose::Buffers];
+        let others =
+            [Purpose::Unflushed, Purpose::IndexFilter, Purpose::YoungRuns, Purpose::Buffers];
         self.fill_bytes().saturating_sub(others.map(|it| self.used_bytes(it)).iter().sum())
     }
 

@@ -23,7 +23,7 @@ const UNPACKED_ROWS_PART: u64 = 8;
 /// The part of what is not protected that rows which were read once cannot take from unused ones.
 const MIN_UNUSED_PART: u64 = 4;
 /// Where that is little, unused rows may take the rest of it, up to this part of the budget. Those of
-/// the last flush are what the owner has just let go.
+/// the last flush are what the owner has just let go. Young runs in memory have them too, and count.
 const FRESH_ROWS_PART: u64 = 10;
 /// The part of the row cache that protected entries cannot take from probation.
 const MIN_PROBATION_PART: u64 = 16;
@@ -140,12 +140,15 @@ impl RowCaches {
         let [most_bytes, calm_bytes, room_bytes] =
             [most_bytes, memory.calm_row_room_bytes(), memory.row_room_bytes()]
                 .map(|bytes| bytes - slacks * bytes / ROW_EVICTION_SLACK_PART);
-        let left_bytes = calm_bytes.saturating_sub(protected).max(calm_bytes / MIN_PROBATION_PART);
+        let young_bytes = memory.used_bytes(Purpose::YoungRuns);
+        let left_bytes =
+            calm_bytes.saturating_sub(protected + young_bytes).max(calm_bytes / MIN_PROBATION_PART);
         let lower = (unused + probation).min(left_bytes).min(most_bytes);
         let protected = protected.min(calm_bytes - lower).min(room_bytes);
         let lower = lower.min(room_bytes - protected);
         let part = lower / MIN_UNUSED_PART;
-        let least_unused = (memory.fitted_bytes() / FRESH_ROWS_PART).clamp(part, lower - part);
+        let fresh_bytes = (memory.fitted_bytes() / FRESH_ROWS_PART).saturating_sub(young_bytes);
+        let least_unused = fresh_bytes.clamp(part, lower - part);
         let unused = unused.min(lower.saturating_sub(probation).max(least_unused));
         [unused, lower - unused, protected]
     }

@@ -47,6 +47,8 @@ pub struct Prefill {
     files: Vec<Arc<Sst>>,
     /// No more keys or prefixes are taken once their rows have this size.
     room_bytes: u64,
+    /// The files of the youngest run, if flushes that merged into it have mostly overwritten it.
+    rewritten_files: usize,
 }
 
 impl Prefill {
@@ -77,7 +79,9 @@ impl Prefill {
             // The row cache compresses a prefix's rows together. What one prefill leaves out, all do.
             Shape::Newest(_) => size_bytes(share.most_bytes).min(max_bytes / 2),
         };
-        (!files.is_empty()).then_some(Self { shape, files, room_bytes })
+        let rewritten = version.runs.last().filter(|it| 2 * it.shape.replaced_rows > it.shape.rows);
+        let rewritten_files = rewritten.map_or(0, |run| run.files.len());
+        (!files.is_empty()).then_some(Self { shape, files, room_bytes, rewritten_files })
     }
 
     /// Whether misses have asked for as many GETs as it takes. For a guess, the few misses of a warm
@@ -99,15 +103,18 @@ impl Prefill {
     /// Returns whether the cache took the rows: a flush may have overtaken `version`.
     pub async fn run(self, version: &SuperVersion) -> Result<bool, Error> {
         let mut selection = Selection::new(&self, version.settings().prefix);
-        let mut reads = pin!(read_in_order(self.files, Priority::Warming, parse_whole));
-        while let Some((file, read, _grant)) = reads.next().await {
+        let mut reads = pin!(read_in_order(self.files, Priority::Warming, parse_whole).enumerate());
+        while let Some((number, (file, read, _grant))) = reads.next().await {
             let (index_filter, bytes) = read?;
             let handles: Vec<_> = index_filter.index.handles(0).collect();
             file.offer_index_filter(index_filter);
             for handle in handles.into_iter().rev() {
                 let block = file.cut_block(handle, &bytes, 0)?;
                 for entry in (0..block.rows()).rev().map(|row| block.entry(row)) {
-                    selection.offer(entry, version.is_live(&record(&entry)));
+                    // A row of such a file stands for the ones that it has replaced too.
+                    for _ in 0..if number < self.rewritten_files { 2 } else { 1 } {
+                        selection.offer(entry, version.is_live(&record(&entry)));
+                    }
                 }
                 yield_now().await;
             }

@@ -57,6 +57,11 @@ impl Run {
         self.files.iter().any(|file| file.is_local())
     }
 
+    /// Whether it is a young run, of which the node keeps a copy.
+    pub fn is_in_memory(&self) -> bool {
+        self.files.iter().all(|file| file.is_in_memory())
+    }
+
     /// The SSTs that may contain `key`: one at most, unless keys differ only after their first 64
     /// bytes.
     pub fn files_for(&self, key: &[u8]) -> impl Iterator<Item = &Arc<Sst>> {

@@ -25,3 +25,4 @@ mod sizes;
 mod small_caches;
 mod spills;
 mod world;
+mod young_runs;

@@ -18,11 +18,12 @@ use crate::plan::address;
 use crate::world::World;
 
 /// A node's metric, and the situation in which it rises.
-const CACHE_METRICS: [(&str, &str); 15] = [
+const CACHE_METRICS: [(&str, &str); 16] = [
     ("spilled_bytes", "spill to disk"),
     ("overlapped_flushes", "flush beside another"),
     ("hedged_gets", "GET hedged"),
     ("hot_sets_loaded", "hot set loaded"),
+    ("young_run_bytes", "young run in memory"),
     ("evicted_filter_bytes", "primary without its filters"),
     ("standbys_without_disk_cache", "standby without a disk cache"),
     ("disk_pressure_compactions", "disk pressure compaction"),
