@@ -373,6 +373,8 @@ class OutageTest {
       }
       isWriting.set(true);
       instance.await("full tails", memory.join()::isFull);
+      // A punctuator that is under way would meet the other's record, and wait in its write.
+      instance.await("a poll with full tails", () -> instance.total("blocked-ms-total") > 0);
       areFull.complete(null);
       instance.await("exhaustion", () -> threads == 1 || memory.join().isExhausted());
       // These rise only in a poll.
@@ -394,6 +396,44 @@ class OutageTest {
       dev.signalStorage("CONT");
       awaitOutput(instance);
       assertEquals(starts, hooks.starts.get());
+    }
+  }
+
+  /** A commit releases a held task. If each record had one, the thread would never poll. */
+  @ParameterizedTest
+  @ValueSource(strings = {"exactly_once_v2", "at_least_once"})
+  void afterTheCommitThatFillsTheTailsAThreadPolls(String guarantee) {
+    int memoryBytes = 1 << 20;
+    int valueBytes = 16 << 10;
+    createTopics(1);
+    settings.put("processing.guarantee", guarantee);
+    settings.put(TidemarkConfig.MEMORY_BYTES, memoryBytes);
+    settings.put(TidemarkConfig.TAIL_FILE_BYTES, 0);
+    var memory = memory();
+    var takenWhileFull = new AtomicInteger();
+    var write = hooks.process;
+    hooks.process =
+        (store, record) -> {
+          takenWhileFull.addAndGet(memory.join().isFull() ? 1 : 0);
+          write.accept(store, record);
+          ThreadContext.current().stores.all().forEach(it -> it.context.commit());
+        };
+    send(0, 1);
+    try (var instance = start()) {
+      awaitOutput(instance);
+      instance.streams.pause();
+      dev.signalStorage("STOP");
+      while (sent < memoryBytes / valueBytes) {
+        send(0, valueBytes);
+      }
+      Broker.PRODUCER.flush();
+      instance.streams.resume();
+      instance.await(
+          "polls",
+          () -> takenWhileFull.get() > 0 || instance.total("blocked-ms-total") > OUTAGE_MS);
+      assertEquals(0, takenWhileFull.get());
+      dev.signalStorage("CONT");
+      awaitOutput(instance);
     }
   }
 

@@ -74,6 +74,10 @@ public final class WriteLimiter implements ThreadListener {
   @Override
   public void committed() {
     noteEnd();
+    // The commit releases held tasks. Their next write could wait for room, and miss the polls.
+    if (memory.isFull()) {
+      TaskInternals.markPollOverdue();
+    }
   }
 
   @Override
