@@ -40,6 +40,9 @@ public final class Constants {
   /** Once there are that many. It is a prime, since a record's reads come in a fixed order. */
   static final int READS_PER_DEPTH_SAMPLE = 7;
 
+  /** The same once a whole set of samples has changed no plan, and no read has needed a node. */
+  static final int READS_PER_SETTLED_DEPTH_SAMPLE = 61;
+
   /** The depth is chosen anew after this many samples, and at first after 1, 2, 4, 8 and 16. */
   static final int SAMPLES_PER_PLAN = 32;
 

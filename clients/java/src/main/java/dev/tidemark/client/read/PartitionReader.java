@@ -260,6 +260,7 @@ public final class PartitionReader {
         fill.addGap(range, reverse, rows, prefix);
         if (prefix != null) {
           sequence.noteMiss(prefix, fill);
+          depth.noteMiss();
         }
       }
     }

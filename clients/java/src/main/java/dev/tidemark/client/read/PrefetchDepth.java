@@ -5,6 +5,7 @@ import static dev.tidemark.client.read.Constants.FIRST_SCAN_ROWS;
 import static dev.tidemark.client.read.Constants.PREFIX_PAGE_ROWS;
 import static dev.tidemark.client.read.Constants.RARE_DEPTH_ONE_IN;
 import static dev.tidemark.client.read.Constants.READS_PER_DEPTH_SAMPLE;
+import static dev.tidemark.client.read.Constants.READS_PER_SETTLED_DEPTH_SAMPLE;
 import static dev.tidemark.client.read.Constants.ROUND_TRIP_ROWS;
 import static dev.tidemark.client.read.Constants.SAMPLES_PER_PLAN;
 
@@ -57,6 +58,9 @@ public final class PrefetchDepth {
   private long reads;
   private long sampled;
 
+  /** How many had been sampled at the last miss, or change of the plan. */
+  private long unsettledAt;
+
   /** Where the last prefetch began. What follows its prefix is a time, which others share. */
   private byte[] lastStart = {};
 
@@ -78,7 +82,14 @@ public final class PrefetchDepth {
 
   /** Whether the read that has just ended is one to {@link #sample}. */
   boolean isSampleDue() {
-    return reads++ < DEPTH_SAMPLES || reads % READS_PER_DEPTH_SAMPLE == 0;
+    boolean isSettled = sampled - unsettledAt > DEPTH_SAMPLES;
+    int interval = isSettled ? READS_PER_SETTLED_DEPTH_SAMPLE : READS_PER_DEPTH_SAMPLE;
+    return reads++ < DEPTH_SAMPLES || reads % interval == 0;
+  }
+
+  /** A read of a prefix has needed a node, so the plan may have become too shallow. */
+  void noteMiss() {
+    unsettledAt = sampled;
   }
 
   /**
@@ -102,7 +113,9 @@ public final class PrefetchDepth {
             above + (reverse ? own : other),
             below + (reverse ? other : own)));
     if (++sampled % SAMPLES_PER_PLAN == 0 || Long.bitCount(sampled) == 1) {
-      plan = choose();
+      var chosen = choose();
+      unsettledAt = chosen.equals(plan) ? unsettledAt : sampled;
+      plan = chosen;
       boolean servesAll = plan.reverse && samples.stream().allMatch(it -> it.fromEnd <= plan.rows);
       cache.keepLast(servesAll && plan.rows < PREFIX_PAGE_ROWS ? plan.rows : Integer.MAX_VALUE);
     }
