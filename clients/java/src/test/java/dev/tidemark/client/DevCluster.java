@@ -117,6 +117,11 @@ public final class DevCluster implements AutoCloseable {
     signal(signal, cluster.get("nodes").get(nodes().indexOf(address)));
   }
 
+  /** The address of the node that {@code client} takes for the partition's primary. */
+  public static String primary(Client client, Wire.Partition id) {
+    return client.router(id).route().primary().address;
+  }
+
   public void signalStorage(String signal) {
     signal(signal, cluster.get("s3"));
   }

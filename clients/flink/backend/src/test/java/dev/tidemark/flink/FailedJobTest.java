@@ -86,7 +86,7 @@ class FailedJobTest {
 
   /** Sends one record in each run. */
   @SuppressWarnings("deprecation")
-  private record Runs() implements TestSource<Long> {
+  record Runs() implements TestSource<Long> {
     @Override
     public void run(SourceContext<Long> out) throws InterruptedException {
       synchronized (out.getCheckpointLock()) {

@@ -38,6 +38,9 @@ interface CompletedLocation extends CompletedCheckpointStorageLocation {
     public void deleteMetadata() throws Exception {
       try {
         mark.write();
+      } catch (IOException | RuntimeException e) {
+        DeferredReleases.forget(mark.id());
+        throw e;
       } finally {
         // Flink releases the snapshots in any case, so it must not look restorable.
         files.getMetadataHandle().discardState();
@@ -46,6 +49,7 @@ interface CompletedLocation extends CompletedCheckpointStorageLocation {
 
     @Override
     public void disposeStorageLocation() throws IOException {
+      DeferredReleases.forget(mark.id());
       // The deletes of its paths could not tell whose copy they meant.
       if (owner != null && ReleaseTargets.of(owner.name(), mark.id()).isEmpty()) {
         Releases.releaseEverywhere(owner.presentSettings(), mark.id());

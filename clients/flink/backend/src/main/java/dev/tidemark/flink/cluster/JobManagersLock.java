@@ -15,6 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Renews a {@link NameLock} that the job's tasks have taken, so that it outlasts its TaskManagers.
+ * For just as long, the job may have {@link DeferredReleases}.
  */
 public final class JobManagersLock {
   private static final Logger LOG = LoggerFactory.getLogger(JobManagersLock.class);
@@ -92,8 +93,10 @@ public final class JobManagersLock {
         });
   }
 
+  @SuppressWarnings("try")
   private void renew(Request request, CheckpointsCleaner cleaner) {
-    try (var shared = new SharedClient(settings.client(Settings.MIN_MEMORY_BYTES))) {
+    try (var shared = new SharedClient(settings.client(Settings.MIN_MEMORY_BYTES));
+        var releases = DeferredReleases.start(job)) {
       var lock = new NameLock(shared.client.config(), request.name, request.holder);
       for (var holder = request.holder; !StartingJob.hasEnded(cleaner); ) {
         holder = lock.renew(shared.client, holder);

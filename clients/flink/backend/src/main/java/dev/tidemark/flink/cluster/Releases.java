@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -32,8 +33,7 @@ import org.slf4j.LoggerFactory;
  * Releases and sweeps snapshots in the background, for the whole process.
  *
  * <p>A release is repeated until a node confirms that it is durable, and once more when the process
- * exits. It costs a PUT. Letting it wait for the next flush would save that, but a crash within the
- * minute could then lose it.
+ * exits. That costs PUTs, unless it is one of the {@link DeferredReleases}.
  */
 public final class Releases {
   private static final Logger LOG = LoggerFactory.getLogger(Releases.class);
@@ -63,7 +63,16 @@ public final class Releases {
 
   /** Does not wait. */
   public static void release(ClientConfig nodes, SnapshotPath path) {
-    enqueue(nodes, path).repeat();
+    var task = enqueue(nodes, path);
+    if (DeferredReleases.tryDefer(path.id(), task::start)) {
+      // The job may take no further checkpoint. By then the node has flushed by itself.
+      LATER.execute(task::start);
+      // If this fails, the task repeats it.
+      CompletableFuture.completedFuture(nodes)
+          .thenCompose(it -> call(it, own -> own.release(path.partition(), path.id(), false)));
+    } else {
+      task.repeat();
+    }
   }
 
   /** For a snapshot that may still be on its way to its node, which would pass over a release. */
@@ -178,6 +187,7 @@ public final class Releases {
     private final String subject;
     private final Supplier<CompletableFuture<Void>> attempt;
     private final CompletableFuture<Void> confirmed = new CompletableFuture<>();
+    private final AtomicBoolean isStarted = new AtomicBoolean();
     private final AtomicInteger refusals = new AtomicInteger();
 
     Task(long id, String subject, Supplier<CompletableFuture<Void>> attempt) {
@@ -186,6 +196,13 @@ public final class Releases {
       this.attempt = attempt;
       UNCONFIRMED.add(this);
       hasReleased = true;
+    }
+
+    /** As {@link #repeat}, unless it has been started. */
+    void start() {
+      if (!isStarted.getAndSet(true)) {
+        repeat();
+      }
     }
 
     void repeat() {

@@ -30,6 +30,7 @@ import org.apache.flink.runtime.state.filesystem.FsCheckpointStorageLocation;
 public final class ReleasingStorage implements CheckpointStorageAccess {
   private final CheckpointStorageAccess files;
   private final Settings settings;
+  private final JobID job;
   private final SnapshotIds ids;
   private final ReleaseTargets.Owner owner;
   private final SnapshotSweeper sweeper;
@@ -39,6 +40,7 @@ public final class ReleasingStorage implements CheckpointStorageAccess {
       throws IOException {
     this.files = files;
     this.settings = settings;
+    this.job = job;
     ids = SnapshotIds.of(job, settings);
     owner = new ReleaseTargets.Owner(ids.jobTag(), settings, Set.of());
     ReleaseTargets.addStarting(owner);
@@ -178,6 +180,7 @@ public final class ReleasingStorage implements CheckpointStorageAccess {
       }
       mark.withdraw();
       sweeper.onComplete(id);
+      DeferredReleases.onComplete(job, id);
       return new CompletedLocation.Own(completed, mark, owner);
     }
 
