@@ -26,6 +26,9 @@ public final class Main {
           Runs stateful SQL queries on each backend, and compares their results and speed.
           With kills, each job on Tidemark loses nodes, TaskManagers and its JobManager,
           and the speeds mean nothing.
+      patterns [--patterns PATTERN,...] [--size 1] [the other options of sql]
+          The same for DataStream jobs that are hard on a remote store: hot-value, list-update
+          and sliding. The size multiplies their state.
       audit [--seed 1] [--rounds 1] [--faults FAULT,...] [--back-to-back FAULT,...]
             [--rate 10000] [--state-mib 100] [--dir DIR] [SETTING=VALUE...]
           Kills and freezes TaskManagers, the JobManager and nodes, rescales the job and moves it
@@ -43,7 +46,8 @@ public final class Main {
       switch (command) {
         case "run" -> PaymentsBenchmark.run(List.of(rest), List.of(Backend.preferred()), 1);
         case "compare" -> PaymentsBenchmark.run(List.of(rest), Backend.available(), 3);
-        case "sql" -> SqlComparison.run(List.of(rest));
+        case "sql" -> Comparison.sql(List.of(rest), Comparison::timed);
+        case "patterns" -> Comparison.patterns(List.of(rest), Comparison::timed);
         case "audit" -> Audit.run(List.of(rest));
         case "zookeeper" -> ZooKeeperServerMain.main(rest);
         case "jobmanager" -> StandaloneSessionClusterEntrypoint.main(rest);

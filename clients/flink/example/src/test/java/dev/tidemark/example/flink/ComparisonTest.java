@@ -5,14 +5,20 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** On real processes and the shaded jar. The comparison throws if any result differs. */
-class SqlComparisonTest {
+class ComparisonTest {
   @Test
   void sqlGivesTheResultsThatItGivesOnRocksDb() throws Exception {
     var backends = Backend.available().stream().filter(Backend::needsNodes).map(Backend::toString);
     var words =
         "--events 30000 --on rocksdb,%s --dir target/trials tidemark.shards=4"
             .formatted(backends.collect(Collectors.joining(",")));
-    SqlComparison.run(List.of(words.split(" ")), memoryMib -> FlinkCluster.Plan.small());
+    Comparison.sql(List.of(words.split(" ")), memoryMib -> FlinkCluster.Plan.small());
+  }
+
+  @Test
+  void soDoThePatterns() throws Exception {
+    var words = "--events 5000 --dir target/trials";
+    Comparison.patterns(List.of(words.split(" ")), memoryMib -> FlinkCluster.Plan.small());
   }
 
   @Test
@@ -20,6 +26,6 @@ class SqlComparisonTest {
     var words =
         "--events 200000 --kills 2 --queries interval-join --on rocksdb,%s --dir target/trials"
             .formatted(Backend.preferred());
-    SqlComparison.run(List.of(words.split(" ")));
+    Comparison.sql(List.of(words.split(" ")), Comparison::timed);
   }
 }

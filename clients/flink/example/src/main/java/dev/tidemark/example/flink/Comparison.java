@@ -2,7 +2,10 @@ package dev.tidemark.example.flink;
 
 import dev.tidemark.example.Options;
 import dev.tidemark.example.ProcessGroup;
-import dev.tidemark.example.flink.sql.AuctionJob;
+import dev.tidemark.example.flink.compare.Checksum;
+import dev.tidemark.example.flink.compare.ComparedJob;
+import dev.tidemark.example.flink.compare.Input;
+import dev.tidemark.example.flink.patterns.Pattern;
 import dev.tidemark.example.flink.sql.Query;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -11,9 +14,13 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
 
-/** Runs each SQL query on each backend, and fails unless all give the result of the first. */
-final class SqlComparison {
+/**
+ * Runs each SQL query or pattern on each backend, and fails unless all give the result of the
+ * first.
+ */
+final class Comparison {
   private static final int PARALLELISM = 2;
   private static final String ROW = "%-14s %10s%s%n";
   private static final String COLUMN = " %22s";
@@ -21,16 +28,30 @@ final class SqlComparison {
   /** {@code output} is the result's number of rows, and its checksum. */
   private record Result(List<Long> output, long perSecond, long perCore) {}
 
-  private SqlComparison() {}
+  private Comparison() {}
 
-  static void run(List<String> words) throws Exception {
-    run(words, memoryMib -> FlinkCluster.Plan.timed(PARALLELISM, true, memoryMib, 16 * memoryMib));
+  /** Each backend gets {@code memoryMib} in all. */
+  static FlinkCluster.Plan timed(int memoryMib) {
+    return FlinkCluster.Plan.timed(PARALLELISM, true, memoryMib, 16 * memoryMib);
   }
 
-  static void run(List<String> words, IntFunction<FlinkCluster.Plan> plans) throws Exception {
+  static void sql(List<String> words, IntFunction<FlinkCluster.Plan> plans) throws Exception {
     var options = new Options(words, "on", "queries", "events", "memory-mib", "kills", "dir");
-    var backends = Names.list(options, "on", Backend.class, Backend.available());
     var queries = Names.list(options, "queries", Query.class, List.of(Query.values()));
+    run(options, queries, Backend.available(), plans);
+  }
+
+  static void patterns(List<String> words, IntFunction<FlinkCluster.Plan> plans) throws Exception {
+    var options =
+        new Options(words, "on", "patterns", "events", "size", "memory-mib", "kills", "dir");
+    var patterns = Names.list(options, "patterns", Pattern.class, List.of(Pattern.values()));
+    run(options, patterns, List.of(Backend.ROCKSDB, Backend.TIDEMARK_SYNC), plans);
+  }
+
+  private static <J extends Enum<J> & ComparedJob> void run(
+      Options options, List<J> jobs, List<Backend> usual, IntFunction<FlinkCluster.Plan> plans)
+      throws Exception {
+    var backends = Names.list(options, "on", Backend.class, usual);
     var plan =
         options.number("kills", 0) > 0
             ? FlinkCluster.Plan.small()
@@ -40,16 +61,16 @@ final class SqlComparison {
           "Thousands of events a second / for each core (against " + backends.get(0) + ")");
       System.out.printf(
           ROW, "", "rows", backends.stream().map(COLUMN::formatted).collect(Collectors.joining()));
-      for (var query : queries) {
+      for (var job : jobs) {
         var results = new LinkedHashMap<Backend, Result>();
         for (var backend : backends) {
-          results.put(backend, run(cluster, options, query, backend));
+          results.put(backend, run(cluster, options, job, backend));
         }
         var first = results.get(backends.get(0));
         if (!results.values().stream().allMatch(it -> it.output.equals(first.output))
             || first.output.get(0) == 0) {
           throw new AssertionError(
-              "the rows and checksums of " + Names.of(query) + " are " + results);
+              "the rows and checksums of " + Names.of(job) + " are " + results);
         }
         var columns =
             results.values().stream()
@@ -63,7 +84,7 @@ final class SqlComparison {
                 .map(COLUMN::formatted);
         System.out.printf(
             ROW,
-            Names.of(query),
+            Names.of(job),
             "%,d".formatted(first.output.get(0)),
             columns.collect(Collectors.joining()));
       }
@@ -71,9 +92,10 @@ final class SqlComparison {
     System.out.println("All backends gave the same results.");
   }
 
-  private static Result run(FlinkCluster cluster, Options options, Query query, Backend backend)
+  private static Result run(
+      FlinkCluster cluster, Options options, ComparedJob compared, Backend backend)
       throws Exception {
-    int events = options.number("events", 2_000_000);
+    int events = options.number("events", compared.usualEvents());
     var processes =
         Stream.concat(
                 cluster.taskManagers.stream(),
@@ -84,12 +106,17 @@ final class SqlComparison {
     var interval = Duration.ofSeconds(kills > 0 ? 1 : 10);
     var settings = FlinkJob.settings(cluster.plan.fewShards(), options, PARALLELISM, interval);
     var brake = kills > 0 ? Files.createFile(cluster.dir.resolve("brake")).toFile() : null;
+    var input = new Input(events, options.number("size", 1), brake);
     var job =
         FlinkJob.submit(
             cluster,
             backend,
             settings,
-            env -> AuctionJob.define(env, query, events, backend.isAsync, brake));
+            env ->
+                compared
+                    .define(env, input, backend.isAsync)
+                    .map(new Checksum())
+                    .sinkTo(new DiscardingSink<>()));
     if (kills > 0) {
       kill(job, kills);
       Files.delete(brake.toPath());
@@ -99,8 +126,8 @@ final class SqlComparison {
     long cpuMs = Math.max(1, FlinkCluster.cpu(processes).minus(before).toMillis());
     List<Long> output =
         List.of(
-            result.getAccumulatorResult(AuctionJob.ROWS),
-            result.getAccumulatorResult(AuctionJob.CHECKSUM));
+            result.getAccumulatorResult(Checksum.ROWS),
+            result.getAccumulatorResult(Checksum.CHECKSUM));
     return new Result(output, events * 1000L / result.getNetRuntime(), events * 1000L / cpuMs);
   }
 
