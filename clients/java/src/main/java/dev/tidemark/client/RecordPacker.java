@@ -42,9 +42,13 @@ public final class RecordPacker {
   }
 
   public static void check(byte[] key, byte[] value) {
-    check("key", key.length, MAX_KEY_BYTES);
+    check(key.length, value == null ? 0 : value.length);
+  }
 
-    check("value", value == null ? 0 : value.length, MAX_VALUE_BYTES);
+  /** The same by their lengths. */
+  public static void check(int keyBytes, int valueBytes) {
+    check("key", keyBytes, MAX_KEY_BYTES);
+    check("value", valueBytes, MAX_VALUE_BYTES);
   }
 
   public static boolean fits(byte[] key) {

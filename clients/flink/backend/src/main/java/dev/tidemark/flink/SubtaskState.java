@@ -13,6 +13,7 @@ import dev.tidemark.flink.config.Shards;
 import dev.tidemark.flink.config.TidemarkOptions;
 import dev.tidemark.flink.savepoint.CanonicalRestore;
 import dev.tidemark.flink.savepoint.CanonicalSavepoint;
+import dev.tidemark.flink.store.Shard;
 import dev.tidemark.flink.store.StoreNames;
 import dev.tidemark.flink.store.Stores;
 import dev.tidemark.flink.table.Catalog;
@@ -165,9 +166,9 @@ final class SubtaskState<K> {
     group.gauge("cacheHits", counters.hits::sum);
     group.gauge("nodeRequests", counters.misses::sum);
     group.gauge("readWaitMs", () -> TimeUnit.NANOSECONDS.toMillis(counters.waitNanos.sum()));
-    group.gauge(
-        "tailBytes",
-        () -> stores.shards().stream().mapToLong(it -> it.partition.tailBytes()).sum());
+    group.gauge("tailBytes", () -> stores.shards().stream().mapToLong(Shard::tailBytes).sum());
+    group.gauge("heapBytes", stores.cache::reservedBytes);
+    group.gauge("dirtyRows", stores.cache::dirtyRows);
   }
 
   <T extends PriorityComparable<? super T> & Keyed<?>> KeyGroupedInternalPriorityQueue<T> timers(

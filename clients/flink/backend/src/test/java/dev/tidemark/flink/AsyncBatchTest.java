@@ -15,6 +15,17 @@ class AsyncBatchTest {
   @AutoClose private final TestJob job = new TestJob();
 
   @Test
+  void onlyTheLastVersionBeforeACheckpointIsSent() throws Exception {
+    var subtask = job.async();
+    ValueState<byte[]> value = subtask.state(new ValueStateDescriptor<>("value", byte[].class));
+    for (int version = 0; version < 1000; version++) {
+      subtask.record(1, () -> value.asyncUpdate(new byte[10_000]));
+    }
+    subtask.drain();
+    assertEquals(10, WriteBackTest.writtenBytes(job.checkpoint(subtask.backend, 1)) / 1000);
+  }
+
+  @Test
   void aLoneReadIsSentWithoutWaitingForFlinksBufferToFill() throws Exception {
     var first = job.sync();
     new Sample(first).write(1);

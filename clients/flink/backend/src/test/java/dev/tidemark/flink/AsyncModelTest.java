@@ -39,6 +39,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /**
  * Makes random calls of every async state without waiting for their results, and compares each with
  * a model that applies them one after the other. Each round restores a checkpoint, so reads miss.
+ * Beside {@link Neighbours}, the write-back cache evicts while reads are under way.
  */
 class AsyncModelTest {
   private static final long TTL_MS = 25;
@@ -84,6 +85,7 @@ class AsyncModelTest {
   }
 
   @AutoClose private final TestJob job = new TestJob();
+  @AutoClose private final Neighbours neighbours = new Neighbours();
   private final Map<String, Cell> cells = new HashMap<>();
   private Random random;
   private InternalValueState<Integer, String, Integer> value;
@@ -95,8 +97,11 @@ class AsyncModelTest {
   private int answeredLater;
 
   @ParameterizedTest
-  @CsvSource({"1, false", "2, true", "3, false", "4, true"})
-  void asyncStatesEqualAModelUnderRandomCalls(long seed, boolean hasTtl) throws Exception {
+  @CsvSource({"1, false, 0", "2, true, 0", "3, false, 1", "4, true, 2"})
+  void asyncStatesEqualAModelUnderRandomCalls(long seed, boolean hasTtl, int neighbourCount)
+      throws Exception {
+    neighbours.add(neighbourCount);
+    Neighbours.join(job.config);
     var input = new Random(seed);
     var restored = new KeyedStateHandle[0];
     for (int round = 1; round <= 12; round++) {

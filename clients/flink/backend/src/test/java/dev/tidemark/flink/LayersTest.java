@@ -12,7 +12,7 @@ class LayersTest {
   private static final List<List<String>> ROWS =
       List.of(
           List.of(".config", ".rows", ".internals"),
-          List.of(".cluster"),
+          List.of(".cluster", ".cache"),
           List.of(".store"),
           List.of(".table"),
           List.of(".prefetch"),

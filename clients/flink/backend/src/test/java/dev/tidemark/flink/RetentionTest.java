@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.tidemark.flink.cluster.Releases;
 import dev.tidemark.flink.config.TidemarkOptions;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.apache.flink.api.common.state.ListState;
 import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.state.StateTtlConfig;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -98,6 +101,20 @@ class RetentionTest {
     for (int key = 0; key < 50; key++) {
       Assertions.assertIterableEquals(List.of(key, -key), list(subtask, key, null).get());
     }
+  }
+
+  @Test
+  @Timeout(value = 3, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aListThatWasTooLongForTheCacheIsReplacedAfterItsRowsHaveBeenDropped() throws Exception {
+    var subtask = job.sync();
+    list(subtask, 1, ttl(100)).addAll(Collections.nCopies(5000, 0));
+    job.checkpoint(subtask, 1);
+    list(subtask, 1, ttl(100)).get();
+    pass(100);
+    list(subtask, 2, ttl(100)).add(0);
+    assertEquals(List.of(2), storedKeys(subtask));
+    list(subtask, 1, ttl(100)).update(List.of(7));
+    Assertions.assertIterableEquals(List.of(7), list(subtask, 1, ttl(100)).get());
   }
 
   @BeforeEach

@@ -15,13 +15,16 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.flink.api.common.JobID;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.functions.MapFunction;
 import org.apache.flink.api.common.functions.OpenContext;
+import org.apache.flink.api.common.functions.RichFilterFunction;
 import org.apache.flink.api.common.state.MapState;
 import org.apache.flink.api.common.state.MapStateDescriptor;
 import org.apache.flink.api.common.state.ValueState;
 import org.apache.flink.api.common.state.ValueStateDescriptor;
 import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.api.java.tuple.Tuple3;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.configuration.ExternalizedCheckpointRetention;
@@ -36,6 +39,7 @@ import org.apache.flink.runtime.testutils.InMemoryReporter;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.co.RichCoMapFunction;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
+import org.apache.flink.streaming.api.windowing.assigners.SlidingEventTimeWindows;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,7 +48,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A real job, whose state is several times its memory. Each key comes twice. */
-class SyncPrefetchTest {
+class SyncPrefetchTest implements FlushesReleases {
   private static final long KEYS = 30_000;
   private static final CountDownLatch BACKED_UP = new CountDownLatch(1);
   private static final AtomicBoolean HAS_THROWN = new AtomicBoolean();
@@ -136,6 +140,36 @@ class SyncPrefetchTest {
     var result = flink.executeJobBlocking(env.getStreamGraph().getJobGraph());
     assertEquals(KEYS, result.<Long>getAccumulatorResult("found"));
     assertFewReadsHaveWaited(result.getJobID());
+  }
+
+  @Test
+  void norDoThoseOfASlidingWindow() throws Exception {
+    int panes = 4;
+    var env = new StreamExecutionEnvironment(newJob()).setParallelism(1);
+    env.fromSequence(0, 2 * KEYS - 1)
+        .map(number -> Tuple3.of(key(number), 1, new byte[300]))
+        .returns(Types.TUPLE(Types.LONG, Types.INT, Types.PRIMITIVE_ARRAY(Types.BYTE)))
+        .assignTimestampsAndWatermarks(
+            WatermarkStrategy.<Tuple3<Long, Integer, byte[]>>noWatermarks()
+                .withTimestampAssigner((event, none) -> 0))
+        .keyBy(event -> event.f0, Types.LONG)
+        .window(SlidingEventTimeWindows.of(Duration.ofDays(panes), Duration.ofDays(1)))
+        .sum(1)
+        .filter(new CountsPairs())
+        .sinkTo(new DiscardingSink<>());
+    var result = flink.executeJobBlocking(env.getStreamGraph().getJobGraph());
+    assertEquals(panes * KEYS, result.<Long>getAccumulatorResult("found"));
+    assertFewReadsHaveWaited(result.getJobID());
+  }
+
+  private static final class CountsPairs extends RichFilterFunction<Tuple3<Long, Integer, byte[]>> {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public boolean filter(Tuple3<Long, Integer, byte[]> sum) {
+      getRuntimeContext().getLongCounter("found").add(sum.f1 == 2 ? 1 : 0);
+      return false;
+    }
   }
 
   @Test

@@ -95,7 +95,7 @@ final class CallHandler<K, N> implements StateRequestHandler {
             ? executor.call(operation)
             : records.controller.handleRequestSync(state, StateRequestType.CUSTOMIZED, operation);
     if (rows.isWorthPrefetching(type, result)) {
-      prefetched.noteRead(namespace);
+      prefetched.noteRead(records.calls(context()).key, namespace);
     }
     return result;
   }

@@ -1,11 +1,13 @@
 package dev.tidemark.flink.async;
 
-import dev.tidemark.client.Partition;
 import dev.tidemark.client.Range;
 import dev.tidemark.client.ReadBatch;
 import dev.tidemark.client.Row;
 import dev.tidemark.client.RowIterator;
+import dev.tidemark.flink.cache.CacheKey;
+import dev.tidemark.flink.cache.CachedRows;
 import dev.tidemark.flink.rows.Codec;
+import dev.tidemark.flink.rows.Elements;
 import dev.tidemark.flink.rows.LongMapKeys;
 import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.table.Catalog;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.flink.api.common.state.StateTtlConfig;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.common.typeutils.base.MapSerializer;
@@ -97,10 +100,13 @@ final class RowOperations {
     return value == null ? STORED_NULL : value;
   }
 
-  private byte[] encode(Object argument) {
+  private Object stored(Object argument) {
     var value = argument == STORED_NULL ? null : argument;
-    var stored = hasTtl && argument != null ? new TtlValue<>(value, table.now()) : value;
-    return codec.value(table.shape, values, stored);
+    return hasTtl && argument != null ? new TtlValue<>(value, table.now()) : value;
+  }
+
+  private byte[] encode(Object argument) {
+    return codec.value(table.shape, values, stored(argument));
   }
 
   private boolean isVisible(byte[] value) {
@@ -121,52 +127,58 @@ final class RowOperations {
     private final RecordCalls record;
     private final Lane lane;
     private final int keyGroup;
-    private final byte[] prefix;
-    private final Partition partition;
+    private final CacheKey prefix;
+    private final CachedRows rows;
 
     Scope(RecordCalls record, Lane lane, byte[] prefix) {
       this.record = record;
       this.lane = lane;
       keyGroup = record.key.keyGroup();
-      this.prefix = prefix;
-      partition = table.shard(keyGroup).partition;
+      this.prefix = new CacheKey(prefix);
+      rows = table.cached(keyGroup);
     }
 
     Step plan(StateRequestType type, Object argument) {
       return switch (type) {
         case VALUE_GET, REDUCING_GET, AGGREGATING_GET ->
-            Step.get(partition, prefix, RowOperations.this::decodeIfVisible);
-        case VALUE_UPDATE, REDUCING_ADD, AGGREGATING_ADD -> Step.write(put(prefix, argument));
-        case CLEAR ->
-            table.shape == Shape.VALUE ? Step.write(put(prefix, null)) : clearThen(Step.Done.VOID);
+            getValue(RowOperations.this::decodeIfVisible);
+        case VALUE_UPDATE, REDUCING_ADD, AGGREGATING_ADD -> Step.write(put(prefix.bytes, argument));
+        case CLEAR -> clear();
         case LIST_GET -> readList();
-        case LIST_ADD -> append(List.of(encode(argument)));
+        case LIST_ADD -> append(Elements.of(encode(argument)));
         case LIST_ADD_ALL -> append(encodeAll(argument));
-        case LIST_UPDATE -> clearThen(append(encodeAll(argument)));
-        case MAP_GET ->
-            Step.get(partition, storedKey(argument), RowOperations.this::decodeIfVisible);
-        case MAP_CONTAINS ->
-            Step.get(partition, storedKey(argument), RowOperations.this::isVisible);
+        case LIST_UPDATE -> replace(encodeAll(argument));
+        case MAP_GET -> getEntry(argument, RowOperations.this::decodeIfVisible);
+        case MAP_CONTAINS -> getEntry(argument, RowOperations.this::isVisible);
         case MAP_PUT ->
             Step.write(put(rowKey(((Tuple2<?, ?>) argument).f0), ((Tuple2<?, ?>) argument).f1));
         case MAP_PUT_ALL -> putAll((Map<?, ?>) argument);
         case MAP_REMOVE -> Step.write(put(rowKey(argument), null));
-        case MAP_IS_EMPTY -> isEmpty(Range.prefix(prefix), 1);
+        case MAP_IS_EMPTY -> isEmpty(all(), 1);
         case MAP_ITER, MAP_ITER_KEY, MAP_ITER_VALUE -> readMap(type);
         case CUSTOMIZED ->
             argument instanceof Modify<?> modify
                 ? modify(modify)
-                : merge(((MergeLists) argument).prefixes.iterator(), new ArrayList<>());
+                : merge(((MergeLists) argument).prefixes.iterator(), new Elements());
         default -> throw new UnsupportedOperationException("Tidemark has no state request " + type);
       };
     }
 
-    private byte[] rowKey(Object mapKey) {
-      return codec.key(prefix, mapKeys, mapKey);
+    private Range all() {
+      return Range.prefix(prefix.bytes);
     }
 
-    private byte[] storedKey(Object mapKey) {
-      return LongMapKeys.storedKey(rowKey(mapKey));
+    private byte[] rowKey(Object mapKey) {
+      return codec.key(prefix.bytes, mapKeys, mapKey);
+    }
+
+    private Step getValue(Function<byte[], Object> result) {
+      return Step.get(() -> rows.value(prefix, false), rows::forUncachedRow, prefix.bytes, result);
+    }
+
+    private Step getEntry(Object mapKey, Function<byte[], Object> result) {
+      var key = LongMapKeys.storedKey(rowKey(mapKey));
+      return Step.get(() -> rows.entry(prefix, key, false), rows::forUncachedRow, key, result);
     }
 
     /** In this API, writing null removes a value or a map's entry. */
@@ -176,18 +188,21 @@ final class RowOperations {
       return () -> write(key, bytes);
     }
 
+    /** A list's rows are written one by one only when they are deleted. */
     private void write(byte[] key, byte[] value) {
-      table.put(keyGroup, key, value);
+      switch (table.shape) {
+        case VALUE -> table.putValue(keyGroup, prefix, value);
+        case LIST -> table.writeThrough(keyGroup, key, value);
+        default -> table.putEntry(keyGroup, prefix, key, value);
+      }
       record.cursors.limitPreservedRows();
     }
 
     @SuppressWarnings("unchecked")
     private <V> Step modify(Modify<V> modify) {
-      return Step.get(
-          partition,
-          prefix,
+      return getValue(
           present -> {
-            put(prefix, modify.function.apply((V) decodeIfVisible(present))).run();
+            put(prefix.bytes, modify.function.apply((V) decodeIfVisible(present))).run();
             return null;
           });
     }
@@ -198,20 +213,32 @@ final class RowOperations {
       return Step.write(() -> puts.forEach(Runnable::run));
     }
 
-    private List<byte[]> encodeAll(Object list) {
-      return list == null
-          ? List.of()
-          : ((List<?>) list).stream().map(RowOperations.this::encode).toList();
+    private Elements encodeAll(Object list) {
+      var stored = list == null ? Stream.empty() : ((List<?>) list).stream();
+      return codec.elements(values, stored.map(RowOperations.this::stored).toList());
     }
 
-    private Step append(List<byte[]> elements) {
-      elements.forEach(element -> table.checkSize(prefix, element));
-      return Step.write(() -> elements.forEach(element -> table.append(keyGroup, prefix, element)));
+    private Step append(Elements elements) {
+      table.checkSize(prefix, elements);
+      return Step.write(() -> table.append(keyGroup, prefix, elements));
+    }
+
+    private Step page(Range range, int limit, Function<ReadBatch.Page, Step> next) {
+      return Step.page(this::knownPage, () -> rows.flushed(prefix), range, limit, next);
+    }
+
+    private ReadBatch.Page knownPage(Range range, int limit) {
+      return table.shape == Shape.LIST
+          ? rows.elements(prefix, range, limit, false)
+          : rows.entries(prefix, range, limit, false);
+    }
+
+    private Step scan(Consumer<Row> action, Supplier<Step> next) {
+      return scan(all(), FIRST_PAGE_ROWS, action, next);
     }
 
     private Step scan(Range range, int limit, Consumer<Row> action, Supplier<Step> next) {
-      return Step.page(
-          partition,
+      return page(
           range,
           limit,
           page -> {
@@ -222,45 +249,70 @@ final class RowOperations {
           });
     }
 
-    private void delete(Row row) {
-      write(row.key, null);
+    private Step deleteAllThen(Step next) {
+      return scan(row -> write(row.key, null), () -> next);
     }
 
-    private Step clearThen(Step next) {
-      return scan(Range.prefix(prefix), FIRST_PAGE_ROWS, this::delete, () -> next);
+    private Step clear() {
+      return switch (table.shape) {
+        case VALUE -> Step.write(put(prefix.bytes, null));
+        case LIST -> replace(new Elements());
+        default -> deleteAllThen(Step.Done.VOID);
+      };
     }
 
-    private Step merge(Iterator<byte[]> sources, List<byte[]> taken) {
+    private Step replace(Elements elements) {
+      return replaceThen(elements, () -> Step.Done.VOID);
+    }
+
+    private Step replaceThen(Elements elements, Supplier<Step> next) {
+      table.checkSize(prefix, elements);
+      return () ->
+          table.tryReplace(keyGroup, prefix, elements, false)
+              ? next.get()
+              : deleteAllThen(
+                  () -> {
+                    table.append(keyGroup, prefix, elements);
+                    return next.get();
+                  });
+    }
+
+    private Step merge(Iterator<byte[]> sources, Elements taken) {
       if (!sources.hasNext()) {
         return append(taken);
       }
-      Consumer<Row> take = row -> taken.add(row.value);
-      return scan(
-          Range.prefix(sources.next()),
-          FIRST_PAGE_ROWS,
-          take.andThen(this::delete),
-          () -> merge(sources, taken));
+      var source = new Scope(record, lane, sources.next());
+      return source.forEachElement(
+          taken::add, () -> source.replaceThen(new Elements(), () -> merge(sources, taken)));
+    }
+
+    private Step forEachElement(Consumer<byte[]> action, Supplier<Step> next) {
+      return () -> {
+        var cached = rows.list(prefix, false);
+        if (cached == null) {
+          return scan(row -> action.accept(row.value), next);
+        }
+        for (int index = 0; index < cached.size(); index++) {
+          action.accept(cached.get(index));
+        }
+        return next.get();
+      };
     }
 
     /** All at once, so that a job which appends while it iterates comes to an end. */
     private Step readList() {
       var elements = new ArrayList<>();
-      Consumer<Row> collect =
-          row -> {
-            if (isVisible(row.value)) {
-              elements.add(decode(row.value));
+      return forEachElement(
+          value -> {
+            if (isVisible(value)) {
+              elements.add(decode(value));
             }
-          };
-      return scan(
-          Range.prefix(prefix),
-          FIRST_PAGE_ROWS,
-          collect,
+          },
           () -> new Step.Done(new Items<>(elements)));
     }
 
     private Step isEmpty(Range range, int limit) {
-      return Step.page(
-          partition,
+      return page(
           range,
           limit,
           page -> {
@@ -272,9 +324,8 @@ final class RowOperations {
     }
 
     private Step readMap(StateRequestType type) {
-      return Step.page(
-          partition,
-          Range.prefix(prefix),
+      return page(
+          all(),
           FIRST_PAGE_ROWS,
           first -> {
             var scan =
@@ -292,7 +343,7 @@ final class RowOperations {
       var rest =
           first.rest() == null
               ? RowIterator.of(List.of())
-              : record.cursors.add(partition.range(first.rest(), false));
+              : record.cursors.add(rows.flushed(prefix).range(first.rest(), false));
       var parts = new ArrayDeque<>(List.of(RowIterator.of(first.rows()), rest));
       return RowIterator.concat(parts::poll).filter(row -> isVisible(row.value));
     }
@@ -307,7 +358,7 @@ final class RowOperations {
       if (type == StateRequestType.MAP_ITER_VALUE) {
         return decode(row.value);
       }
-      var key = codec.read(mapKeys, row.key, prefix.length);
+      var key = codec.read(mapKeys, row.key, prefix.bytes.length);
       if (type == StateRequestType.MAP_ITER_KEY) {
         return key;
       }

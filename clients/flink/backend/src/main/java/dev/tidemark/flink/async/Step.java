@@ -3,7 +3,10 @@ package dev.tidemark.flink.async;
 import dev.tidemark.client.Partition;
 import dev.tidemark.client.Range;
 import dev.tidemark.client.ReadBatch;
+import dev.tidemark.client.Row;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** What is left to do of a request. All steps run on the task's thread. */
 interface Step {
@@ -48,39 +51,52 @@ interface Step {
   /**
    * {@code result} gets the row's value, or null. A read that its batch had no room for starts
    * anew.
+   *
+   * @param known gives the row, or null if that needs a node
+   * @param flushed gives the partition to ask then
    */
-  static Step get(Partition partition, byte[] key, Function<byte[], Object> result) {
+  static Step get(
+      Supplier<Row> known,
+      Supplier<Partition> flushed,
+      byte[] key,
+      Function<byte[], Object> result) {
     return () -> {
-      var known = partition.readKnown(key);
-      if (known != null) {
-        return new Done(result.apply(known.value));
+      var row = known.get();
+      if (row != null) {
+        return new Done(result.apply(row.value));
       }
+      var partition = flushed.get();
       return new Miss(
           reads -> {
             var value = reads.get(partition, key);
             return () ->
                 value.isAnswered()
                     ? new Done(result.apply(value.get()))
-                    : get(partition, key, result);
+                    : get(known, flushed, key, result);
           });
     };
   }
 
-  /** {@code next} gets at least one row, unless the range has none. */
+  /** The same for a page. {@code next} gets at least one row, unless the range has none. */
   static Step page(
-      Partition partition, Range range, int limit, Function<ReadBatch.Page, Step> next) {
+      BiFunction<Range, Integer, ReadBatch.Page> known,
+      Supplier<Partition> flushed,
+      Range range,
+      int limit,
+      Function<ReadBatch.Page, Step> next) {
     return () -> {
-      var known = partition.readKnown(range, limit);
-      if (known != null) {
-        return next.apply(known);
+      var first = known.apply(range, limit);
+      if (first != null) {
+        return next.apply(first);
       }
+      var partition = flushed.get();
       return new Miss(
           reads -> {
             var answer = reads.range(partition, range, false, limit);
             return () -> {
               var page = answer.get();
               boolean isAnswered = !page.rows().isEmpty() || page.rest() == null;
-              return isAnswered ? next.apply(page) : page(partition, page.rest(), limit, next);
+              return isAnswered ? next.apply(page) : page(known, flushed, page.rest(), limit, next);
             };
           });
     };

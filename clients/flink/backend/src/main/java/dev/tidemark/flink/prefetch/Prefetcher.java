@@ -2,12 +2,14 @@ package dev.tidemark.flink.prefetch;
 
 import dev.tidemark.client.DelegateThread;
 import dev.tidemark.client.PartitionCounters;
+import dev.tidemark.flink.cache.CacheKey;
 import dev.tidemark.flink.rows.Codec;
 import dev.tidemark.flink.rows.SerializedKey;
 import dev.tidemark.flink.store.Stores;
 import dev.tidemark.flink.table.Catalog;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -28,7 +30,8 @@ import org.apache.flink.streaming.api.operators.TimerSerializer;
  */
 public final class Prefetcher<K> {
   /**
-   * A state is prefetched if one record in this many reads it. A miss costs far more than a row.
+   * A state's namespace is prefetched if one record in this many reads it. A miss costs far more
+   * than a row.
    */
   private static final int RECORDS_PER_READ = 16;
 
@@ -110,6 +113,7 @@ public final class Prefetcher<K> {
 
   private void lookAhead(UpcomingRecords<K> input, SerializedKey current) {
     var upcoming = new ArrayList<>(List.of(current));
+    var seen = new HashSet<>(List.of(new CacheKey(current.bytes())));
     long room =
         wanted.stream().mapToLong(it -> it.prefetchRoom(current.keyGroup())).min().orElseThrow();
     input.take(
@@ -118,7 +122,11 @@ public final class Prefetcher<K> {
           int keyGroup = KeyGroupRangeAssignment.assignToKeyGroup(key, maxParallelism);
           // A buffer from before a rescale has other subtasks' records too.
           if (keyGroups.contains(keyGroup)) {
-            upcoming.add(codec.key(keyGroup, keys, key));
+            var next = codec.key(keyGroup, keys, key);
+            // A busy key comes many times, and has the most rows to look through.
+            if (seen.add(new CacheKey(next.bytes()))) {
+              upcoming.add(next);
+            }
           }
         });
     wanted.forEach(state -> state.prefetch(upcoming));
@@ -129,7 +137,7 @@ public final class Prefetcher<K> {
     fetches = counters.misses.sum() + counters.usedPrefetches.sum();
     var read =
         states.values().stream()
-            .filter(it -> it.takeForeseeableReads() * RECORDS_PER_READ >= records)
+            .filter(it -> it.chooseNamespaces(records / RECORDS_PER_READ))
             .toList();
     wanted = fetches > before ? read : List.of();
     records = 0;

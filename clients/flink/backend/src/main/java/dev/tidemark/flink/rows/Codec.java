@@ -2,6 +2,7 @@ package dev.tidemark.flink.rows;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Objects;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.core.memory.DataInputDeserializer;
@@ -15,6 +16,23 @@ public final class Codec {
   /** A row's value. */
   public <T> byte[] value(Shape shape, TypeSerializer<T> serializer, T value) {
     out.clear();
+    write(shape, serializer, value);
+    return out.getCopyOfBuffer();
+  }
+
+  /** The values of a list's rows. */
+  public <T> Elements elements(TypeSerializer<T> serializer, List<T> list) {
+    out.clear();
+    var ends = new int[list.size()];
+    int index = 0;
+    for (T element : list) {
+      write(Shape.LIST, serializer, element);
+      ends[index++] = out.length();
+    }
+    return new Elements(out.getCopyOfBuffer(), ends);
+  }
+
+  private <T> void write(Shape shape, TypeSerializer<T> serializer, T value) {
     try {
       if (shape == Shape.MAP) {
         out.writeBoolean(value == null);
@@ -27,7 +45,6 @@ public final class Codec {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return out.getCopyOfBuffer();
   }
 
   /** A record's key. */
@@ -55,6 +72,13 @@ public final class Codec {
             value,
             shape.valueOffset(),
             shape == Shape.MAP ? LongMapKeys.valueEnd(value) : value.length);
+  }
+
+  /** Adds the objects in {@code elements} to {@code list}. */
+  public <T> void readElements(TypeSerializer<T> serializer, Elements elements, List<T> list) {
+    for (int index = 0; index < elements.size(); index++) {
+      list.add(read(serializer, elements.bytes, elements.start(index), elements.start(index + 1)));
+    }
   }
 
   public <T> T read(TypeSerializer<T> serializer, byte[] bytes, int from) {

@@ -103,6 +103,11 @@ public final class RowKeys {
     return key;
   }
 
+  /** That of a list's row. */
+  public static long offset(byte[] rowKey) {
+    return ByteBuffer.wrap(rowKey).getLong(rowKey.length - Long.BYTES);
+  }
+
   public static byte[] withOffset(byte[] prefix, long offset) {
     return ByteBuffer.allocate(prefix.length + Long.BYTES).put(prefix).putLong(offset).array();
   }

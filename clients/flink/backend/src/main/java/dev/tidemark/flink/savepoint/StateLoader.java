@@ -54,17 +54,17 @@ final class StateLoader {
 
   void load(int keyGroup, byte[] key, byte[] value) {
     switch (table.shape) {
-      case VALUE -> table.put(keyGroup, prefix(keyGroup, key, key.length), value);
-      case QUEUE -> table.put(keyGroup, split(keyGroup, key, keyGroupBytes), new byte[0]);
+      case VALUE -> table.writeThrough(keyGroup, prefix(keyGroup, key, key.length), value);
+      case QUEUE -> table.writeThrough(keyGroup, split(keyGroup, key, keyGroupBytes), new byte[0]);
       case MAP -> {
         int start = parse(() -> mapKeyStart(key)).orElse(key.length);
-        table.put(keyGroup, split(keyGroup, key, start), value);
+        table.writeThrough(keyGroup, split(keyGroup, key, start), value);
       }
       case LIST -> {
         var prefix = prefix(keyGroup, key, key.length);
         int start = 0;
         for (int end : parse(() -> elementEnds(value)).orElseGet(() -> possibleEnds(value))) {
-          table.append(keyGroup, prefix, Arrays.copyOfRange(value, start, end));
+          table.appendThrough(keyGroup, prefix, Arrays.copyOfRange(value, start, end));
           start = end + 1;
         }
       }

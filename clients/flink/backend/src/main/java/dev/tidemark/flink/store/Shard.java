@@ -1,111 +1,39 @@
 package dev.tidemark.flink.store;
 
-import dev.tidemark.client.Failure;
-import dev.tidemark.client.MemoryBudget;
 import dev.tidemark.client.Partition;
-import dev.tidemark.client.Range;
-import dev.tidemark.client.ReadBatch;
-import dev.tidemark.client.RecordPacker;
-import dev.tidemark.client.Row;
 import dev.tidemark.client.Wire;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.function.Consumer;
+import dev.tidemark.flink.cache.CachedRows;
 
-/** One open partition. In PyFlink, one thread writes its states while another writes its timers. */
+/** One open partition. Its rows are reached only through the cache, which has the latest writes. */
 public final class Shard {
-  /** How often a write that waits for memory checks whether its partition has failed. */
-  private static final Duration FAILURE_CHECK_INTERVAL = Duration.ofMillis(100);
-
-  /** Several of a node's pages, since what a cursor has read beyond the last row is wasted. */
-  private static final long MAX_PAGE_BYTES = 4 << 20;
-
   public final Wire.Partition id;
-  public final Partition partition;
-  private final MemoryBudget memory;
+  public final CachedRows rows;
+  final Partition partition;
   private final boolean beganEmpty;
-  private final Consumer<Throwable> failSubtask;
-  private long writtenBytes;
 
-  Shard(
-      Wire.Partition id, Partition partition, boolean beganEmpty, Consumer<Throwable> failSubtask) {
-    this.failSubtask = failSubtask;
-    this.id = id;
+  Shard(Partition partition, CachedRows rows, boolean beganEmpty) {
+    id = partition.id();
     this.partition = partition;
+    this.rows = rows;
     this.beganEmpty = beganEmpty;
-    memory = partition.client().memory();
-  }
-
-  /** Waits while the TaskManager's tails are full. A null value deletes. */
-  public synchronized void put(byte[] key, byte[] value, long timestamp) {
-    while (memory.isFull()) {
-      check();
-      memory.awaitRoom(FAILURE_CHECK_INTERVAL);
-    }
-    RecordPacker.check(key, value);
-    try {
-      partition.put(key, value, timestamp);
-    } catch (Failure e) {
-      // It reads the old row for an open cursor.
-      throw failedRead(key, e);
-    }
-    writtenBytes += key.length + (value == null ? 0 : value.length);
-  }
-
-  /** The key's value, or null. */
-  public byte[] get(byte[] key) {
-    try {
-      return partition.get(key);
-    } catch (Failure e) {
-      throw failedRead(key, e);
-    }
-  }
-
-  /** A call may have written before its read failed. A key that is too long fails before that. */
-  private Failure failedRead(byte[] key, Failure cause) {
-    if (cause.kind() != Failure.Kind.INVALID || key.length <= RecordPacker.MAX_KEY_BYTES) {
-      failSubtask.accept(cause);
-    }
-    return cause;
-  }
-
-  /**
-   * The first rows of {@code range}, up to {@code limit} or a page's bytes. It leaves no cursor
-   * open.
-   */
-  public ReadBatch.Page page(Range range, int limit) {
-    var rows = new ArrayList<Row>();
-    long bytes = 0;
-    try (var cursor = partition.range(range, false)) {
-      while (cursor.hasNext()) {
-        var row = cursor.next();
-        rows.add(row);
-        bytes += row.sizeBytes();
-        if (rows.size() == limit || bytes >= MAX_PAGE_BYTES) {
-          return new ReadBatch.Page(rows, new Range(Range.after(row.key), range.end()));
-        }
-      }
-    } catch (Failure e) {
-      throw failedRead(range.start(), e);
-    }
-    return new ReadBatch.Page(rows, null);
   }
 
   /** Throws if the ownership has ended. */
   public void check() {
-    var failure = partition.failure();
-    if (failure != null) {
-      throw failure;
-    }
+    rows.check();
   }
 
-  /** Since it was opened. It rises with every write. */
+  /** Since it was opened. It rises with every write that leaves the cache. */
   public long writtenBytes() {
-    return writtenBytes;
+    return rows.writtenBytes();
   }
 
-  /** Whether it has never had a row, and so needs no snapshot. */
-  public boolean isUntouched() {
-    return beganEmpty && writtenBytes == 0;
+  public long tailBytes() {
+    return partition.tailBytes();
+  }
+
+  /** Whether it has never had a row, and so needs no snapshot. The cache must have been flushed. */
+  boolean isUntouched() {
+    return beganEmpty && writtenBytes() == 0;
   }
 }

@@ -26,6 +26,7 @@ public final class SnapshotSet {
   /** A command can tell that a savepoint is whole only if the {@code untouchedToo} have it. */
   public SnapshotSet(List<Shard> shards, long id, boolean untouchedToo) {
     this.id = id;
+    shards.forEach(shard -> shard.rows.flushed());
     for (var shard : shards) {
       if (untouchedToo || !shard.isUntouched()) {
         durable.put(shard, shard.partition.snapshot(id));

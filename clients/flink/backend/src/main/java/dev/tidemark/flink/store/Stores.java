@@ -7,6 +7,8 @@ import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Snapshots;
 import dev.tidemark.client.Wire;
 import dev.tidemark.client.route.Futures;
+import dev.tidemark.flink.cache.CachedRows;
+import dev.tidemark.flink.cache.WriteBackCache;
 import dev.tidemark.flink.cluster.SharedClient;
 import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.config.Shards;
@@ -32,6 +34,7 @@ public final class Stores implements Closeable {
   public final StoreNames names;
   public final Shards layout;
   public final PartitionCounters counters = new PartitionCounters();
+  public final WriteBackCache cache;
   private final SharedClient shared;
   private final Map<Integer, Store> stores = new ConcurrentHashMap<>();
   private final List<Partition> opened = new ArrayList<>();
@@ -50,6 +53,7 @@ public final class Stores implements Closeable {
     this.names = names;
     this.layout = layout;
     shared = new SharedClient(config);
+    cache = new WriteBackCache(shared.client.memory(), this::fail);
   }
 
   public ClientConfig config() {
@@ -111,7 +115,10 @@ public final class Stores implements Closeable {
     var opening = shared.client.openWithoutLog(id, settings.build(), snapshot, counters);
     Futures.cancelWith(ended, opening);
     return opening.thenApply(
-        partition -> new Shard(id, adopt(partition), snapshot == Snapshots.EMPTY, this::fail));
+        partition -> {
+          var rows = new CachedRows(adopt(partition), cache, this::fail);
+          return new Shard(partition, rows, snapshot == Snapshots.EMPTY);
+        });
   }
 
   private Partition adopt(Partition partition) {
@@ -208,6 +215,7 @@ public final class Stores implements Closeable {
       closed.complete(null);
     }
     opened.forEach(Partition::close);
+    cache.close();
     shared.close();
   }
 }

@@ -1,7 +1,8 @@
 package dev.tidemark.flink.sync;
 
+import dev.tidemark.flink.cache.CacheKey;
+import dev.tidemark.flink.cache.CachedRows;
 import dev.tidemark.flink.rows.Shape;
-import dev.tidemark.flink.store.Shard;
 import dev.tidemark.flink.table.Catalog;
 import java.util.Collection;
 import java.util.List;
@@ -14,11 +15,11 @@ abstract class SingleRowState<K, N, V> extends SyncState<K, N, V> {
   }
 
   public final V getInternal() {
-    return codec.readValue(Shape.VALUE, getValueSerializer(), query(shard(), prefixToRead()));
+    return codec.readValue(Shape.VALUE, getValueSerializer(), query(rows(), prefixToRead()));
   }
 
   public final void updateInternal(V value) {
-    table.put(
+    table.putValue(
         keyGroup(),
         prefix(),
         value == null ? null : codec.value(Shape.VALUE, getValueSerializer(), value));
@@ -30,8 +31,8 @@ abstract class SingleRowState<K, N, V> extends SyncState<K, N, V> {
   }
 
   @Override
-  final byte[] query(Shard shard, byte[] prefix) {
-    return shard.get(prefix);
+  final byte[] query(CachedRows rows, CacheKey prefix) {
+    return rows.value(prefix, true).value;
   }
 
   final void merge(N target, Collection<N> sources, ReduceFunction<V> merger) throws Exception {

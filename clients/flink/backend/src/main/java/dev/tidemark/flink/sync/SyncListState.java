@@ -1,12 +1,15 @@
 package dev.tidemark.flink.sync;
 
+import dev.tidemark.flink.cache.CacheKey;
+import dev.tidemark.flink.cache.CachedRows;
+import dev.tidemark.flink.rows.Elements;
 import dev.tidemark.flink.rows.Shape;
-import dev.tidemark.flink.store.Shard;
 import dev.tidemark.flink.table.Catalog;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.runtime.state.internal.InternalListState;
 
@@ -27,26 +30,34 @@ final class SyncListState<K, N, E> extends SyncState<K, N, List<E>>
   @Override
   public List<E> getInternal() {
     var list = new ArrayList<E>();
-    new PagedRows(shard(), prefixToRead())
-        .forEachRemaining(row -> list.add(codec.readValue(Shape.LIST, elements, row.value)));
+    read(part -> codec.readElements(elements, part, list));
     return list.isEmpty() ? null : list;
+  }
+
+  /** Gives all elements at once, or those of a long list one by one. */
+  private void read(Consumer<Elements> parts) {
+    var all = rows().list(prefixToRead(), true);
+    if (all != null) {
+      parts.accept(all);
+    } else {
+      PagedRows.ofList(rows(), prefix())
+          .forEachRemaining(it -> parts.accept(Elements.of(it.value)));
+    }
   }
 
   @Override
   public void add(E element) {
-    table.append(keyGroup(), prefix(), codec.value(Shape.LIST, elements, element));
+    table.append(keyGroup(), prefix(), Elements.of(codec.value(Shape.LIST, elements, element)));
   }
 
   @Override
   public void addAll(List<E> list) {
-    append(serialize(list));
+    table.append(keyGroup(), prefix(), codec.elements(elements, list));
   }
 
   @Override
   public void update(List<E> list) {
-    var values = serialize(list);
-    clear();
-    append(values);
+    replace(codec.elements(elements, list));
   }
 
   @Override
@@ -54,45 +65,37 @@ final class SyncListState<K, N, E> extends SyncState<K, N, List<E>>
     update(list);
   }
 
-  /** All before any is written, so that a bad element changes nothing. */
-  private List<byte[]> serialize(List<E> list) {
-    var values = list.stream().map(element -> codec.value(Shape.LIST, elements, element)).toList();
-    var prefix = prefix();
-    values.forEach(value -> table.checkSize(prefix, value));
-    return values;
-  }
-
-  private void append(List<byte[]> values) {
-    var prefix = prefix();
-    values.forEach(value -> table.append(keyGroup(), prefix, value));
-  }
-
   @Override
   public void clear() {
-    new PagedRows(shard(), prefixToRead())
-        .forEachRemaining(row -> table.put(keyGroup(), row.key, null));
+    replace(new Elements());
+  }
+
+  private void replace(Elements next) {
+    // A long list is deleted row by row. It is then empty, and short enough for the cache.
+    while (!table.tryReplace(keyGroup(), prefixToRead(), next, true)) {
+      PagedRows.ofList(rows(), prefix())
+          .forEachRemaining(row -> table.writeThrough(keyGroup(), row.key, null));
+    }
   }
 
   @Override
   public void mergeNamespaces(N target, Collection<N> sources) {
-    var values = new ArrayList<byte[]>();
+    var merged = new Elements();
     for (N source : sources == null ? List.<N>of() : sources) {
       if (source != null) {
         setCurrentNamespace(source);
-        for (var row : new PagedRows(shard(), prefixToRead()).toList()) {
-          values.add(row.value);
-          table.put(keyGroup(), row.key, null);
-        }
+        read(merged::addAll);
+        clear();
       }
     }
     setCurrentNamespace(target);
-    append(values);
+    table.append(keyGroup(), prefix(), merged);
   }
 
   @Override
-  byte[] query(Shard shard, byte[] prefix) {
+  byte[] query(CachedRows cached, CacheKey prefix) {
     var out = new ByteArrayOutputStream();
-    for (var rows = new PagedRows(shard, prefix); rows.hasNext(); ) {
+    for (var rows = PagedRows.ofList(cached, prefix); rows.hasNext(); ) {
       out.writeBytes(rows.next().value);
       if (rows.hasNext()) {
         out.write(',');

@@ -1,10 +1,10 @@
 package dev.tidemark.flink.sync;
 
-import dev.tidemark.client.Range;
 import dev.tidemark.client.Row;
+import dev.tidemark.flink.cache.CacheKey;
+import dev.tidemark.flink.cache.CachedRows;
 import dev.tidemark.flink.rows.LongMapKeys;
 import dev.tidemark.flink.rows.Shape;
-import dev.tidemark.flink.store.Shard;
 import dev.tidemark.flink.table.Catalog;
 import java.io.ByteArrayOutputStream;
 import java.util.AbstractMap;
@@ -29,14 +29,14 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
   }
 
   private byte[] rowKey(U key) {
-    return codec.key(prefix(), mapKeys, key);
+    return codec.key(prefix().bytes, mapKeys, key);
   }
 
   /**
    * Absent keys are left to the filter, or a set of ids would be fetched whole to look for each.
    */
   private byte[] read(U key) {
-    var value = shard().get(LongMapKeys.storedKey(rowKey(key)));
+    var value = rows().entry(prefix(), LongMapKeys.storedKey(rowKey(key)), true).value;
     if (value != null) {
       noteRead();
     }
@@ -55,7 +55,7 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
 
   @Override
   public void put(U key, V value) {
-    table.put(keyGroup(), rowKey(key), codec.value(Shape.MAP, mapValues, value));
+    table.putEntry(keyGroup(), prefix(), rowKey(key), codec.value(Shape.MAP, mapValues, value));
   }
 
   @Override
@@ -65,24 +65,24 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
       map.forEach(
           (key, value) -> rows.add(Row.of(rowKey(key), codec.value(Shape.MAP, mapValues, value))));
       rows.forEach(row -> table.checkSize(row.key, row.value));
-      rows.forEach(row -> table.put(keyGroup(), row.key, row.value));
+      rows.forEach(row -> table.putEntry(keyGroup(), prefix(), row.key, row.value));
     }
   }
 
   @Override
   public void remove(U key) {
-    table.put(keyGroup(), rowKey(key), null);
+    table.putEntry(keyGroup(), prefix(), rowKey(key), null);
   }
 
   @Override
   public void clear() {
-    new PagedRows(shard(), prefixToRead())
-        .forEachRemaining(row -> table.put(keyGroup(), row.key, null));
+    PagedRows.ofMap(rows(), prefixToRead())
+        .forEachRemaining(row -> table.putEntry(keyGroup(), prefix(), row.key, null));
   }
 
   @Override
   public boolean isEmpty() {
-    return shard().page(Range.prefix(prefixToRead()), 1).rows().isEmpty();
+    return rows().isEmpty(prefixToRead());
   }
 
   @Override
@@ -110,7 +110,7 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
     var prefix = prefixToRead();
     return () ->
         new Iterator<>() {
-          private final PagedRows rows = new PagedRows(table.shard(keyGroup), prefix);
+          private final PagedRows rows = PagedRows.ofMap(table.cached(keyGroup), prefix);
           private StoredEntry last;
 
           @Override
@@ -120,7 +120,7 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
 
           @Override
           public T next() {
-            last = new StoredEntry(keyGroup, prefix.length, LongMapKeys.expand(rows.next()));
+            last = new StoredEntry(keyGroup, prefix, LongMapKeys.expand(rows.next()));
             return part.apply(last);
           }
 
@@ -138,23 +138,23 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
    */
   private final class StoredEntry implements Map.Entry<U, V> {
     private final int keyGroup;
-    private final int keyStart;
+    private final CacheKey prefix;
     private final byte[] rowKey;
     private byte[] rowValue;
     private boolean isRemoved;
     private U key;
     private V value;
 
-    StoredEntry(int keyGroup, int keyStart, Row row) {
+    StoredEntry(int keyGroup, CacheKey prefix, Row row) {
       this.keyGroup = keyGroup;
-      this.keyStart = keyStart;
+      this.prefix = prefix;
       rowKey = row.key;
       rowValue = row.value;
     }
 
     @Override
     public U getKey() {
-      key = key != null ? key : codec.read(mapKeys, rowKey, keyStart);
+      key = key != null ? key : codec.read(mapKeys, rowKey, prefix.bytes.length);
       return key;
     }
 
@@ -174,7 +174,7 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
 
     void write(byte[] next) {
       Preconditions.checkState(!isRemoved, "the entry has been removed");
-      table.put(keyGroup, rowKey, next);
+      table.putEntry(keyGroup, prefix, rowKey, next);
       isRemoved = next == null;
       rowValue = isRemoved ? rowValue : next;
     }
@@ -191,11 +191,11 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
   }
 
   @Override
-  byte[] query(Shard shard, byte[] prefix) {
+  byte[] query(CachedRows rows, CacheKey prefix) {
     var out = new ByteArrayOutputStream();
-    for (var stored : new PagedRows(shard, prefix).toList()) {
+    for (var stored : PagedRows.ofMap(rows, prefix).toList()) {
       var row = LongMapKeys.expand(stored);
-      out.write(row.key, prefix.length, row.key.length - prefix.length);
+      out.write(row.key, prefix.bytes.length, row.key.length - prefix.bytes.length);
       out.write(row.value, 0, Shape.MAP.isNull(row.value) ? 1 : row.value.length);
     }
     return out.size() == 0 ? null : out.toByteArray();

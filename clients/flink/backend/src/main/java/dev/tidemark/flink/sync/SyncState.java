@@ -1,10 +1,11 @@
 package dev.tidemark.flink.sync;
 
+import dev.tidemark.flink.cache.CacheKey;
+import dev.tidemark.flink.cache.CachedRows;
 import dev.tidemark.flink.prefetch.PrefetchedState;
 import dev.tidemark.flink.rows.Codec;
 import dev.tidemark.flink.rows.KeyCodec;
 import dev.tidemark.flink.rows.SerializedKey;
-import dev.tidemark.flink.store.Shard;
 import dev.tidemark.flink.table.Catalog;
 import dev.tidemark.flink.table.StateTable;
 import java.io.IOException;
@@ -29,7 +30,14 @@ public abstract class SyncState<K, N, V> implements InternalKvState<K, N, V> {
   private final Catalog.KeyedState<N, V> state;
   private final KeyCodec<K, N> keys;
   private final PrefetchedState<N> prefetched;
+  private final boolean hasImmutableNamespaces;
   private N namespace;
+
+  /** The last {@link #prefix}, and what it was made of. */
+  private CacheKey prefix;
+
+  private SerializedKey prefixKey;
+  private N prefixNamespace;
 
   SyncState(SyncContext<K> context, Catalog.KeyedState<N, V> state) {
     this.context = context;
@@ -37,6 +45,7 @@ public abstract class SyncState<K, N, V> implements InternalKvState<K, N, V> {
     this.state = state;
     table = state.table();
     keys = new KeyCodec<>(table.id, table.shape, context.keys(), state.namespaces());
+    hasImmutableNamespaces = state.namespaces().isImmutableType();
   }
 
   /** The state that {@code descriptor} asks for. */
@@ -70,23 +79,29 @@ public abstract class SyncState<K, N, V> implements InternalKvState<K, N, V> {
     return currentKey().keyGroup();
   }
 
-  final Shard shard() {
-    return table.shard(keyGroup());
+  final CachedRows rows() {
+    return table.cached(keyGroup());
   }
 
   /** Of the current key and namespace. */
-  final byte[] prefix() {
-    return keys.prefix(currentKey(), namespace);
+  final CacheKey prefix() {
+    var key = currentKey();
+    if (key != prefixKey || namespace != prefixNamespace || !hasImmutableNamespaces) {
+      prefix = new CacheKey(keys.prefix(key, namespace));
+      prefixKey = key;
+      prefixNamespace = namespace;
+    }
+    return prefix;
   }
 
   /** As {@link #prefix}, for a read that a prefetch could answer. */
-  final byte[] prefixToRead() {
+  final CacheKey prefixToRead() {
     noteRead();
     return prefix();
   }
 
   final void noteRead() {
-    prefetched.noteRead(namespace);
+    prefetched.noteRead(currentKey(), namespace);
   }
 
   @Override
@@ -123,11 +138,11 @@ public abstract class SyncState<K, N, V> implements InternalKvState<K, N, V> {
     var prefix =
         new KeyCodec<>(table.id, table.shape, safeKeys, safeNamespaces)
             .prefix(keyGroup, wanted.f0, wanted.f1);
-    return query(table.shard(keyGroup), prefix);
+    return query(table.cached(keyGroup), new CacheKey(prefix));
   }
 
   /** The state as {@link KvStateSerializer} reads it, or null. Any thread may call it. */
-  abstract byte[] query(Shard shard, byte[] prefix);
+  abstract byte[] query(CachedRows rows, CacheKey prefix);
 
   /** Flink then leaves the cleanup of expired rows to the nodes. */
   @Override

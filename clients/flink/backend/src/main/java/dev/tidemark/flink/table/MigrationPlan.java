@@ -104,7 +104,7 @@ final class MigrationPlan<N, V> {
             .forEachOrdered(
                 row -> {
                   var value = converter.convert(row.value);
-                  source.put(keyGroup, row.key, moves ? null : value);
+                  source.writeThrough(keyGroup, row.key, moves ? null : value);
                   if (moves) {
                     target.copy(keyGroup, row.key, value);
                   }

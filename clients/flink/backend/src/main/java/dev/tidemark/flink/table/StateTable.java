@@ -3,6 +3,9 @@ package dev.tidemark.flink.table;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.RecordPacker;
 import dev.tidemark.client.Row;
+import dev.tidemark.flink.cache.CacheKey;
+import dev.tidemark.flink.cache.CachedRows;
+import dev.tidemark.flink.rows.Elements;
 import dev.tidemark.flink.rows.LongMapKeys;
 import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.rows.Shape;
@@ -71,54 +74,100 @@ public final class StateTable {
                 now()));
   }
 
-  private Row stored(byte[] key, byte[] value) {
-    return shape == Shape.MAP
-        ? Row.of(LongMapKeys.storedKey(key), LongMapKeys.storedValue(key, value))
-        : Row.of(key, value);
+  /** The rows of a key group's shard, to read. Writes go through this table. */
+  public CachedRows cached(int keyGroup) {
+    return shard(keyGroup).rows;
   }
 
-  /** A null value deletes. */
-  public void put(int keyGroup, byte[] key, byte[] value) {
-    var row = stored(key, value);
-    try {
-      shard(keyGroup).put(row.key, row.value, expires ? store.timestamp(keyGroup, now()) : 0);
-    } catch (Failure e) {
-      throw notWritten(e);
-    }
+  private long timestamp(int keyGroup) {
+    return expires ? store.timestamp(keyGroup, now()) : 0;
+  }
+
+  /** For a state with one row for each key and namespace. A null value deletes. */
+  public void putValue(int keyGroup, CacheKey key, byte[] value) {
+    checkSize(key.bytes, value);
+    cached(keyGroup).putValue(key, value, timestamp(keyGroup));
+  }
+
+  /** For a map or a queue of timers. A null value deletes. */
+  public void putEntry(int keyGroup, CacheKey prefix, byte[] key, byte[] value) {
+    var row = checkedRow(key, value);
+    cached(keyGroup).putEntry(prefix, row.key, row.value, false, timestamp(keyGroup));
+  }
+
+  /** The same for a key that is known to have no row. If it goes again soon, it costs no write. */
+  public void putNewEntry(int keyGroup, CacheKey prefix, byte[] key, byte[] value) {
+    var row = checkedRow(key, value);
+    cached(keyGroup).putEntry(prefix, row.key, row.value, true, timestamp(keyGroup));
+  }
+
+  /** Adds elements at the end of a list, without reading it. */
+  public void append(int keyGroup, CacheKey prefix, Elements elements) {
+    checkSize(prefix, elements);
+    cached(keyGroup).append(prefix, elements, timestamp(keyGroup));
+  }
+
+  /** See {@link CachedRows#tryReplace}. */
+  public boolean tryReplace(int keyGroup, CacheKey prefix, Elements elements, boolean mayWait) {
+    checkSize(prefix, elements);
+    return cached(keyGroup).tryReplace(prefix, elements, mayWait, timestamp(keyGroup));
+  }
+
+  /** Writes a row of any shape past the cache. A null value deletes. */
+  public void writeThrough(int keyGroup, byte[] key, byte[] value) {
+    var row = checkedRow(key, value);
+    cached(keyGroup).writeThrough(row.key, row.value, timestamp(keyGroup));
+  }
+
+  /** The same for an element at the end of a list. */
+  public void appendThrough(int keyGroup, byte[] prefix, byte[] value) {
+    checkSize(prefix.length + Long.BYTES, value.length);
+    cached(keyGroup).appendThrough(prefix, value, timestamp(keyGroup));
   }
 
   /** Throws unless a row can hold them. A call checks all its rows before it writes any. */
   public void checkSize(byte[] key, byte[] value) {
-    var row = stored(key, value);
-    try {
-      RecordPacker.check(row.key, row.value);
-    } catch (Failure e) {
-      throw notWritten(e);
+    checkedRow(key, value);
+  }
+
+  /** The same for a list's rows. */
+  public void checkSize(CacheKey prefix, Elements elements) {
+    if (elements.size() > 0) {
+      checkSize(prefix.bytes.length + Long.BYTES, elements.longest());
     }
   }
 
-  private FlinkRuntimeException notWritten(Failure cause) {
-    return new FlinkRuntimeException(
-        "could not write the state " + name + ": " + cause.getMessage(), cause);
+  /** The row as it is stored. */
+  private Row checkedRow(byte[] key, byte[] value) {
+    var row =
+        shape == Shape.MAP
+            ? Row.of(LongMapKeys.storedKey(key), LongMapKeys.storedValue(key, value))
+            : Row.of(key, value);
+    checkSize(row.key.length, row.value == null ? 0 : row.value.length);
+    return row;
   }
 
-  /** Adds an element at the end of a list, without reading it. */
-  public void append(int keyGroup, byte[] prefix, byte[] value) {
-    put(keyGroup, RowKeys.withOffset(prefix, shard(keyGroup).partition.nextOffset()), value);
+  private void checkSize(int keyBytes, int valueBytes) {
+    try {
+      RecordPacker.check(keyBytes, valueBytes);
+    } catch (Failure e) {
+      throw new FlinkRuntimeException(
+          "could not write the state " + name + ": " + e.getMessage(), e);
+    }
   }
 
   /** Adds a row of another partition, whose offsets mean nothing here. Rows must come in order. */
   public void copy(int keyGroup, byte[] key, byte[] value) {
     if (shape == Shape.LIST) {
-      append(keyGroup, Arrays.copyOf(key, RowKeys.suffixStart(key)), value);
+      appendThrough(keyGroup, Arrays.copyOf(key, RowKeys.suffixStart(key)), value);
     } else {
-      put(keyGroup, key, value);
+      writeThrough(keyGroup, key, value);
     }
   }
 
   /** All its rows in a key group, read past the cache. The caller may write meanwhile. */
   public Stream<Row> rows(int keyGroup) {
-    var pages = shard(keyGroup).partition.pages(RowKeys.range(keyGroup, id));
+    var pages = cached(keyGroup).flushed().pages(RowKeys.range(keyGroup, id));
     return Stream.iterate(pages.next(), Objects::nonNull, last -> pages.next())
         .flatMap(List::stream)
         .map(shape::expand);

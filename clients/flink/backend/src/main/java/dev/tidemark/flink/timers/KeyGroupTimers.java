@@ -2,6 +2,7 @@ package dev.tidemark.flink.timers;
 
 import dev.tidemark.client.Range;
 import dev.tidemark.client.ReadBatch;
+import dev.tidemark.flink.cache.CacheKey;
 import dev.tidemark.flink.rows.Codec;
 import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.table.Catalog;
@@ -30,6 +31,7 @@ final class KeyGroupTimers<T> extends AbstractHeapPriorityQueueElement
   private final int keyGroup;
   private final int capacity;
   private final TimerQueues.Upcoming upcoming;
+  private final CacheKey prefix;
   private final Range all;
   private final Codec codec = new Codec();
 
@@ -55,7 +57,8 @@ final class KeyGroupTimers<T> extends AbstractHeapPriorityQueueElement
     this.keyGroup = keyGroup;
     this.capacity = capacity;
     this.upcoming = upcoming;
-    all = Range.prefix(RowKeys.queuePrefix(keyGroup, table.id));
+    prefix = new CacheKey(RowKeys.queuePrefix(keyGroup, table.id));
+    all = Range.prefix(prefix.bytes);
     take(firstPage);
   }
 
@@ -76,7 +79,7 @@ final class KeyGroupTimers<T> extends AbstractHeapPriorityQueueElement
   public T peek() {
     if (first == null) {
       while (head.isEmpty() && unread != null) {
-        take(table.shard(keyGroup).page(unread, capacity / 2));
+        take(table.cached(keyGroup).entries(prefix, unread, capacity / 2, true));
       }
       first = head.isEmpty() ? null : timer(head.first());
     }
@@ -93,7 +96,7 @@ final class KeyGroupTimers<T> extends AbstractHeapPriorityQueueElement
             keyGroup, () -> head.stream().limit(ANNOUNCED_TIMERS).map(this::timer).toList());
       }
       pollsUntilAnnouncement--;
-      table.put(keyGroup, head.pollFirst(), null);
+      table.putEntry(keyGroup, prefix, head.pollFirst(), null);
       first = null;
     }
     return timer;
@@ -104,14 +107,14 @@ final class KeyGroupTimers<T> extends AbstractHeapPriorityQueueElement
   public boolean add(T timer) {
     var key = codec.key(all.start(), serializer, timer);
     if (isUnread(key)) {
-      table.put(keyGroup, key, NO_VALUE);
+      table.putEntry(keyGroup, prefix, key, NO_VALUE);
       return head.isEmpty();
     }
     // Windows register the same timer for every record.
     if (head.contains(key)) {
       return false;
     }
-    table.put(keyGroup, key, NO_VALUE);
+    table.putNewEntry(keyGroup, prefix, key, NO_VALUE);
     head.add(key);
     if (head.size() > capacity) {
       unread = new Range(head.pollLast(), all.end());
@@ -124,7 +127,7 @@ final class KeyGroupTimers<T> extends AbstractHeapPriorityQueueElement
     var key = codec.key(all.start(), serializer, timer);
     boolean wasFirst = head.isEmpty() ? unread != null : forgetIfFirst(key);
     if (isUnread(key) || head.remove(key)) {
-      table.put(keyGroup, key, null);
+      table.putEntry(keyGroup, prefix, key, null);
     }
     return wasFirst;
   }

@@ -2,6 +2,7 @@ package dev.tidemark.flink.timers;
 
 import dev.tidemark.client.Range;
 import dev.tidemark.client.ReadBatch;
+import dev.tidemark.flink.cache.CacheKey;
 import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.table.Catalog;
 import java.util.HashMap;
@@ -41,9 +42,10 @@ public final class TimerQueues {
     var batch = new ReadBatch();
     var firstPages = new HashMap<Integer, Supplier<ReadBatch.Page>>();
     for (int keyGroup : keyGroups) {
-      var range = Range.prefix(RowKeys.queuePrefix(keyGroup, table.id));
+      var prefix = RowKeys.queuePrefix(keyGroup, table.id);
+      var partition = table.cached(keyGroup).flushed(new CacheKey(prefix));
       firstPages.put(
-          keyGroup, batch.range(table.shard(keyGroup).partition, range, false, MIN_HEAD_TIMERS));
+          keyGroup, batch.range(partition, Range.prefix(prefix), false, MIN_HEAD_TIMERS));
     }
     batch.send().join();
     int capacity = Math.max(MIN_HEAD_TIMERS, HEAD_TIMERS / keyGroups.getNumberOfKeyGroups());

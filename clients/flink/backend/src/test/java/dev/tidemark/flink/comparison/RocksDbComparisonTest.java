@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.flink.FlushesReleases;
+import dev.tidemark.flink.Neighbours;
 import dev.tidemark.flink.SuiteBackend;
 import dev.tidemark.flink.TestFlink;
 import dev.tidemark.flink.TestJob;
@@ -34,7 +35,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * A real job's output equals RocksDB's, though it is restored again and again, so that its caches
- * are cold. Restores change the parallelism, a TTL and a serializer at random.
+ * are cold. Restores change the parallelism, a TTL and a serializer at random. From half way on,
+ * its write-back caches have next to no memory.
  *
  * <p>For a longer run, set {@code -Dcomparison.seed} and {@code -Dcomparison.parts}.
  */
@@ -45,6 +47,8 @@ class RocksDbComparisonTest implements FlushesReleases {
 
   @AutoClose private static MiniCluster flink;
   private static Map<String, Long> expected;
+
+  @AutoClose private final Neighbours neighbours = new Neighbours();
 
   @BeforeAll
   static void runOnRocksDb() throws Exception {
@@ -78,11 +82,15 @@ class RocksDbComparisonTest implements FlushesReleases {
                 CheckpointingOptions.EXTERNALIZED_CHECKPOINT_RETENTION,
                 ExternalizedCheckpointRetention.RETAIN_ON_CANCELLATION);
     var random = new SplittableRandom(SEED);
+    neighbours.add(1);
     int lostPart = random.nextInt(2, PARTS + 1);
     Pipelines.OUTPUT.clear();
     long from = 0;
     for (int part = 1; part <= PARTS; part++) {
       long until = part * PART_PAYMENTS - (part == PARTS ? 0 : random.nextLong(PART_PAYMENTS / 2));
+      if (part == PARTS / 2 + 1) {
+        Neighbours.join(config);
+      }
       if (part == lostPart) {
         // It migrates and writes all the rest, and leaves no checkpoint that is used.
         var before = Map.copyOf(Pipelines.OUTPUT);

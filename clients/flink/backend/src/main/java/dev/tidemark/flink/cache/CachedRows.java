@@ -1,0 +1,338 @@
+package dev.tidemark.flink.cache;
+
+import dev.tidemark.client.Partition;
+import dev.tidemark.client.Range;
+import dev.tidemark.client.ReadBatch;
+import dev.tidemark.client.Row;
+import dev.tidemark.flink.rows.Elements;
+import dev.tidemark.flink.rows.RowKeys;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/**
+ * One partition's rows, read and written through the cache. Any thread may call it. Arrays that go
+ * in or out are shared, and must not be changed. Writes must have been checked for their size.
+ *
+ * <p>A read that must not wait gives null if it needs a node. Its caller then asks the partition.
+ * That answer is not cached, since it may be out of date by the time it arrives.
+ */
+public final class CachedRows {
+  /** A list with more stored rows is not loaded into the cache. */
+  private static final int MAX_LOADED_ELEMENTS = 4096;
+
+  final RemoteRows remote;
+  final Payoff payoff;
+  private final WriteBackCache cache;
+  private final LongAdder hits;
+  private final Map<CacheKey, Slot> slots = new HashMap<>();
+
+  public CachedRows(Partition partition, WriteBackCache cache, Consumer<Throwable> failSubtask) {
+    remote = new RemoteRows(partition, failSubtask);
+    this.cache = cache;
+    payoff = cache.payoff;
+    hits = partition.counters().hits;
+  }
+
+  @SuppressWarnings("unchecked")
+  private <S extends Slot> S slot(CacheKey key, BiFunction<CachedRows, CacheKey, S> create) {
+    var slot = (S) slots.get(key);
+    if (slot == null) {
+      slot = create.apply(this, key);
+      slots.put(slot, slot);
+      cache.add(slot);
+    } else {
+      slot.noteAccess();
+    }
+    return slot;
+  }
+
+  /** Null if there is none. It throws if the ownership has ended, as a partition's reads do. */
+  private Slot slotToRead(CacheKey key) {
+    remote.check();
+    var slot = slots.get(key);
+    if (slot != null) {
+      slot.earnCredit();
+      slot.noteAccess();
+    }
+    return slot;
+  }
+
+  void remove(Slot slot) {
+    slots.remove(slot);
+  }
+
+  private Row fetch(byte[] key, boolean mayWait) {
+    return mayWait ? Row.of(key, remote.get(key)) : remote.partition.readKnown(key);
+  }
+
+  private ReadBatch.Page fetch(Range range, int limit, boolean mayWait) {
+    return mayWait ? remote.page(range, limit) : remote.partition.readKnown(range, limit);
+  }
+
+  /**
+   * The row of a state that has one for each key and namespace. It has no value if it is absent.
+   */
+  public Row value(CacheKey key, boolean mayWait) {
+    synchronized (cache) {
+      if (slotToRead(key) instanceof ValueSlot slot && slot.isWhole()) {
+        hits.increment();
+        return Row.of(key.bytes, slot.value);
+      }
+      var row = fetch(key.bytes, mayWait);
+      if (row != null) {
+        var slot = slot(key, ValueSlot::new);
+        slot.learn(row.value);
+        cache.settle(slot);
+      }
+      return row;
+    }
+  }
+
+  /** A null value deletes. */
+  public void putValue(CacheKey key, byte[] value, long timestamp) {
+    synchronized (cache) {
+      var slot = slot(key, ValueSlot::new);
+      slot.write(value);
+      cache.settleWritten(slot, timestamp);
+    }
+  }
+
+  /** One row of a map. It has no value if it is absent. */
+  public Row entry(CacheKey prefix, byte[] key, boolean mayWait) {
+    var wanted = new CacheKey(key);
+    synchronized (cache) {
+      if (slotToRead(prefix) instanceof MapSlot map) {
+        var entry = map.find(wanted);
+        if (entry != null || map.isWhole()) {
+          hits.increment();
+          return entry == null ? Row.ABSENT : Row.of(key, entry.value);
+        }
+      } else if (learnIfEmpty(prefix)) {
+        return Row.ABSENT;
+      }
+      var row = fetch(key, mayWait);
+      if (row != null) {
+        var map = slot(prefix, MapSlot::new);
+        if (row.value != null) {
+          map.learn(wanted, row.value);
+        }
+        cache.settle(map);
+      }
+      return row;
+    }
+  }
+
+  /** A new map is mostly known to be empty. None of its later reads then needs the partition. */
+  private boolean learnIfEmpty(CacheKey prefix) {
+    var page = fetch(Range.prefix(prefix.bytes), 1, false);
+    if (page == null || !page.rows().isEmpty() || page.rest() != null) {
+      return false;
+    }
+    var map = slot(prefix, MapSlot::new);
+    map.learnAll(List.of());
+    cache.settle(map);
+    return true;
+  }
+
+  /** A null value deletes. The caller may know that the key {@code isNew}, and so has no row. */
+  public void putEntry(CacheKey prefix, byte[] key, byte[] value, boolean isNew, long timestamp) {
+    var written = new CacheKey(key);
+    synchronized (cache) {
+      var map = slot(prefix, MapSlot::new);
+      map.write(written, value, isNew);
+      cache.settleWritten(map, timestamp);
+    }
+  }
+
+  /** Whether the map has no row. */
+  public boolean isEmpty(CacheKey prefix) {
+    synchronized (cache) {
+      return !(slotToRead(prefix) instanceof MapSlot map && map.hasRows())
+          && entries(prefix, Range.prefix(prefix.bytes), 1, true).rows().isEmpty();
+    }
+  }
+
+  /** The first rows of a range that ends with the map, up to {@code limit} or a page's bytes. */
+  public ReadBatch.Page entries(CacheKey prefix, Range range, int limit, boolean mayWait) {
+    synchronized (cache) {
+      var map = (MapSlot) slotToRead(prefix);
+      if (map != null && map.isWhole()) {
+        hits.increment();
+        var page = map.page(range, limit);
+        cache.settle(map);
+        return page;
+      }
+      // Most maps of a large state are not read again soon, so only a second read loads one.
+      boolean isInUse = map != null;
+      if (isInUse) {
+        cache.flush(map);
+      }
+      var page = fetch(range, limit, mayWait);
+      if (page != null && page.rest() == null && Arrays.equals(range.start(), prefix.bytes)) {
+        map = slot(prefix, MapSlot::new);
+        if (isInUse || page.rows().isEmpty()) {
+          map.learnAll(page.rows());
+        }
+        cache.settle(map);
+      }
+      return page;
+    }
+  }
+
+  /**
+   * A list's elements, which are valid until it is next written. Null also if it is too long to be
+   * loaded, and must be read by {@link #elements}.
+   */
+  public Elements list(CacheKey prefix, boolean mayWait) {
+    synchronized (cache) {
+      var list = (ListSlot) slotToRead(prefix);
+      if (list != null && list.isWhole()) {
+        hits.increment();
+        return list.elements;
+      }
+      if (list != null && list.isLong) {
+        return null;
+      }
+      list = load(prefix, mayWait);
+      var elements = list.isWhole() ? list.elements : null;
+      cache.settle(list);
+      return elements;
+    }
+  }
+
+  /** Makes the list's slot whole, if it can. */
+  private ListSlot load(CacheKey prefix, boolean mayWait) {
+    var list = slot(prefix, ListSlot::new);
+    if (!list.isWhole()) {
+      var page = fetch(Range.prefix(prefix.bytes), MAX_LOADED_ELEMENTS, mayWait);
+      if (page != null && page.rest() == null) {
+        list.learn(page.rows());
+      } else if (page != null) {
+        list.isLong = true;
+      }
+    }
+    return list;
+  }
+
+  /** The first rows of a range within the list, up to {@code limit} or a page's bytes. */
+  public ReadBatch.Page elements(CacheKey prefix, Range range, int limit, boolean mayWait) {
+    synchronized (cache) {
+      flushed(prefix);
+      return fetch(range, limit, mayWait);
+    }
+  }
+
+  /** Adds elements at the end of a list, without reading it. */
+  public void append(CacheKey prefix, Elements added, long timestamp) {
+    synchronized (cache) {
+      var list = slot(prefix, ListSlot::new);
+      list.elements.addAll(added);
+      cache.settleWritten(list, timestamp);
+    }
+  }
+
+  /**
+   * Replaces a list, and keeps {@code next}. Returns false, and changes nothing, if the list cannot
+   * be loaded.
+   */
+  public boolean tryReplace(CacheKey prefix, Elements next, boolean mayWait, long timestamp) {
+    synchronized (cache) {
+      remote.check();
+      var list = load(prefix, mayWait);
+      boolean isWhole = list.isWhole();
+      if (isWhole) {
+        list.replace(next);
+      }
+      cache.settleWritten(list, timestamp);
+      return isWhole;
+    }
+  }
+
+  /** Writes past the cache, as for rows that are not read again soon. A null value deletes. */
+  public void writeThrough(byte[] key, byte[] value, long timestamp) {
+    synchronized (cache) {
+      forgetSlotOf(key);
+      remote.put(key, value, timestamp);
+    }
+  }
+
+  /** The same for an element at the end of a list. */
+  public void appendThrough(byte[] prefix, byte[] value, long timestamp) {
+    synchronized (cache) {
+      forgetSlotOf(prefix);
+      remote.put(RowKeys.withOffset(prefix, remote.nextOffset()), value, timestamp);
+    }
+  }
+
+  private void forgetSlotOf(byte[] key) {
+    if (!slots.isEmpty()) {
+      var slot = slots.get(new CacheKey(Arrays.copyOf(key, RowKeys.suffixStart(key))));
+      if (slot != null) {
+        cache.forget(slot);
+      }
+    }
+  }
+
+  /** The partition, to ask for a row that {@link #value} or {@link #entry} has just lacked. */
+  public Partition forUncachedRow() {
+    return remote.partition;
+  }
+
+  /** The partition, once it has all writes to this value, list or map. */
+  public Partition flushed(CacheKey prefix) {
+    synchronized (cache) {
+      var slot = slots.get(prefix);
+      if (slot != null) {
+        cache.flush(slot);
+      }
+      return remote.partition;
+    }
+  }
+
+  /** The partition, once it has all writes. */
+  public Partition flushed() {
+    cache.flush();
+    return remote.partition;
+  }
+
+  /** Starts to fetch those of these values, lists and maps that the cache cannot answer. */
+  public void prefetch(List<CacheKey> prefixes) {
+    List<byte[]> lacking;
+    synchronized (cache) {
+      lacking = prefixes.stream().filter(it -> !isWhole(it)).map(it -> it.bytes).toList();
+    }
+    if (!lacking.isEmpty()) {
+      remote.partition.prefetch(lacking);
+    }
+  }
+
+  /** One that is whole is about to be read, so it must not be the next to go. */
+  private boolean isWhole(CacheKey prefix) {
+    var slot = slots.get(prefix);
+    if (slot == null || !slot.isWhole()) {
+      return false;
+    }
+    slot.credit = (byte) Math.max(slot.credit, 1);
+    return true;
+  }
+
+  /** See {@link Partition#prefetchRoom}. */
+  public long prefetchRoom() {
+    return remote.partition.prefetchRoom();
+  }
+
+  /** Throws if the ownership has ended. */
+  public void check() {
+    remote.check();
+  }
+
+  /** What has reached the partition since it was opened. */
+  public long writtenBytes() {
+    return remote.writtenBytes;
+  }
+}
