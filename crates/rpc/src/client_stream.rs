@@ -58,8 +58,8 @@ struct Calls {
     /// Waits for `alarm`.
     receiver: Option<Waker>,
     broken: Option<Broken>,
-    /// The node has said so, and nobody has asked since.
-    was_held_back: bool,
+    /// When the node last said that it holds the stream back.
+    held_back_at: Option<Instant>,
 }
 
 /// A request's id is its slot's generation, and the slot's index in the lower half.
@@ -104,8 +104,8 @@ impl Connection {
         self.calls.lock().broken.is_none()
     }
 
-    pub(crate) fn take_hold_notice(&self) -> bool {
-        std::mem::take(&mut self.calls.lock().was_held_back)
+    pub(crate) fn held_back_at(&self) -> Option<Instant> {
+        self.calls.lock().held_back_at
     }
 
     pub(crate) fn call(&self, mut request: Request, size_bytes: usize, deadline: Instant) -> Call {
@@ -293,7 +293,7 @@ impl Receiver {
     fn deliver(&self, message: Replies) -> Result<(), Broken> {
         let Replies { replies, mut packed, is_held_back } = message;
         if is_held_back {
-            self.calls.lock().was_held_back = true;
+            self.calls.lock().held_back_at = Some(self.env.now());
         }
         let deliver = |id, reply| {
             let caller = self.calls.lock().deliver(id, reply);

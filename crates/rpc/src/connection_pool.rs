@@ -68,9 +68,9 @@ impl Peer {
         Self { address: address.into(), lanes: Default::default() }
     }
 
-    /// Whether the node has said, since the last call, that it is alive and has a queue of reads.
-    pub fn take_hold_notice(&self) -> bool {
-        self.lanes[Lane::Quick as usize].lock().as_ref().is_some_and(|it| it.take_hold_notice())
+    /// When the node last said that it has a queue of reads, and takes no requests on [`Lane::Quick`] for now.
+    pub fn held_back_at(&self) -> Option<Instant> {
+        self.lanes[Lane::Quick as usize].lock().as_ref()?.held_back_at()
     }
 }
 

@@ -24,7 +24,7 @@ pub(crate) const ANSWER_HEADER_BYTES: usize = 256;
 
 /// A stream is told once it has been held back this long, well before a client's 10 ms of silence.
 pub(crate) const HOLD_NOTICE_DELAY: Duration = Duration::from_millis(1);
-/// And again this often. A client that has been told allows 80 ms of silence.
+/// And again this often. A client believes it for 60 ms.
 pub(crate) const HOLD_NOTICE_INTERVAL: Duration = Duration::from_millis(25);
 
 // The client's connections

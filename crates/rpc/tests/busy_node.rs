@@ -143,7 +143,8 @@ async fn a_caller_whose_stream_is_held_back_is_told_so_again_and_again() {
     let caller = node.start().await;
     let _read = caller.read(1, 1, LONG);
     let notice = async || {
-        while !caller.1.take_hold_notice() {
+        let before = caller.1.held_back_at();
+        while caller.1.held_back_at() == before {
             env.sleep(Duration::from_millis(1)).await;
         }
     };

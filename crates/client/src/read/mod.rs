@@ -273,7 +273,8 @@ impl<'a> Read<'a> {
             let is_late =
                 |state: &State, want: &Want<'_>| state.prefetched.is_on_its_way(want.packed());
             let has_come = |state: &State| match left {
-                0 => !wants.iter().any(|want| is_late(state, want)),
+                // The last part mostly comes last, so that ends the search at once.
+                0 => !wants.iter().rev().any(|want| is_late(state, want)),
                 _ => !wants.iter().all(|want| is_late(state, want)),
             };
             self.waited += self.wait(has_come).await?;

@@ -5,6 +5,7 @@
 //!
 //! A quiet node may be waiting for object storage, so it is first sent a probe, which it answers from
 //! memory. It is suspect if it sends nothing at all for its timeout, and until it answers again.
+//! A node that has just said that it holds requests back is neither probed nor suspected.
 
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -21,7 +22,7 @@ use tokio::sync::futures::Notified;
 
 use super::liveness::Finding;
 use super::nodes::{Node, Nodes};
-use crate::constants::{TICKS_PER_ROUND, TICKS_PER_TIMEOUT};
+use crate::constants::{HOLD_NOTICE_LIFE, TICKS_PER_ROUND, TICKS_PER_TIMEOUT};
 
 #[derive(Default)]
 pub(crate) struct FailureDetector {
@@ -87,11 +88,10 @@ impl FailureDetector {
     fn tick(&self, nodes: &Arc<Nodes>) {
         let now = nodes.env.now();
         nodes.for_each(|node| {
-            if node.peer.take_hold_notice() {
-                node.liveness.note_hold_notice(now);
-                self.set_suspect(node, false);
-            }
             let finding = node.liveness.tick(now);
+            if node.peer.held_back_at().is_some_and(|at| now - at < HOLD_NOTICE_LIFE) {
+                return self.set_suspect(node, false);
+            }
             if let Finding::Quiet | Finding::Silent = finding {
                 nodes.probe(node);
             }

@@ -51,12 +51,6 @@ impl Liveness {
         self.is_fresh.store(true, Relaxed);
     }
 
-    /// The node has a queue of reads, and takes no probes for now. It repeats that within the longest timeout.
-    pub(super) fn note_hold_notice(&self, now: Instant) {
-        self.note_reply();
-        *self.doublings.lock() = (MAX_TIMEOUT_DOUBLINGS, now);
-    }
-
     /// Says whether this is the only read that waits.
     pub(super) fn begin_read(&self) -> bool {
         let is_only = self.reads.fetch_add(1, Relaxed) == 0;

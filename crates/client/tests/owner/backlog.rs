@@ -136,3 +136,15 @@ async fn reads_in_a_long_queue_are_hardly_ever_hedged() {
     let lookups = lookups(&world);
     assert!(lookups <= 102 * BATCH_KEYS, "{lookups}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_holds_reads_back_keeps_them_and_is_left_as_soon_as_ever_if_it_freezes_later() {
+    let world = World::new(|_| {});
+    let mut task = world.open().await.unwrap();
+    world.nodes.state.lock().held_back_until = world.env.now() + 200 * MS;
+    get(&mut task, "waits").await;
+    assert_eq!(world.nodes.reads(SECOND), 0);
+    world.env.sleep(100 * MS).await;
+    world.nodes.script(|node, _| if node == FIRST { Cue::Ignore } else { Cue::Serve });
+    assert_eq!(world.env.timeout(15 * MS, get(&mut task, "hedged")).await, Ok(None));
+}

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,7 +10,7 @@ use futures::future::{BoxFuture, pending};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tidemark_env::Env;
+use tidemark_env::{Env, Instant};
 use tidemark_protocol::wire::open::Proof;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{QueryRef, Reason, Record, Records, Refusal, ResultRef, Timestamp};
@@ -54,6 +55,8 @@ pub struct State {
     pub storage_is_down: bool,
     /// The standby reaches the primary, whatever the client's own requests to that meet.
     pub relays: bool,
+    /// The first node takes no requests until then, as when it has a long queue.
+    pub held_back_until: Instant,
     pub has_readers: bool,
     /// An operator drops the store straight after each open.
     pub drops_after_open: bool,
@@ -232,6 +235,16 @@ struct Stream {
 }
 
 impl Session for Stream {
+    fn poll_ready(&self, cx: &mut Context<'_>) -> Poll<()> {
+        let (env, until) = (&self.nodes.env, self.nodes.state.lock().held_back_until);
+        if self.address != FIRST || env.now() >= until {
+            return Poll::Ready(());
+        }
+        let waker = cx.waker().clone();
+        env.detach(env.sleep_until(until).map(move |()| waker.wake()));
+        Poll::Pending
+    }
+
     fn answer(
         self: Arc<Self>,
         body: request::Body,

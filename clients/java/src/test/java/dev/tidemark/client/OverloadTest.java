@@ -191,7 +191,7 @@ class OverloadTest {
   }
 
   @Test
-  void aNodeThatSaysThatItHoldsReadsBackIsNotSuspectAndGetsTheLongestTimeout() {
+  void aNodeThatSaysThatItHoldsReadsBackIsNotSuspectAndIsBelievedForAWhile() {
     try (var owner = owner(DevCluster.LIMIT)) {
       DevCluster.flushAndEvict(owner.partition);
       var liveness = owner.partition.router.route().primary().liveness;
@@ -202,8 +202,10 @@ class OverloadTest {
           "the notice",
           () -> {
             owner.partition.prefetch(List.of(keys.next()));
-            return !liveness.suspect && liveness.doublings() == 3;
+            return !liveness.suspect && liveness.holdsBack();
           });
+      primary.holdsBack = false;
+      DevCluster.await("the notice's end", () -> !liveness.holdsBack());
     }
   }
 

@@ -259,10 +259,10 @@ public final class HedgedRead {
       long replies = node.liveness.replies();
       silentTicks = replies == repliesSeen ? silentTicks + 1 : 0;
       repliesSeen = replies;
-      if (silentTicks >= TICKS_PER_TIMEOUT << node.liveness.doublings()) {
-        node.liveness.suspect = true;
-      }
-      if (silentTicks > 0) {
+      if (silentTicks > 0 && !node.liveness.holdsBack()) {
+        if (silentTicks >= TICKS_PER_TIMEOUT << node.liveness.doublings()) {
+          node.liveness.suspect = true;
+        }
         router.probe(node);
       }
       if (clock.nanos() - sent > limitNanos) {

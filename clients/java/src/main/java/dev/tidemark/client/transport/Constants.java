@@ -32,6 +32,9 @@ final class Constants {
   /** Lost hedges raise a node's timeout to at most 8 times the configured one. */
   static final int MAX_TIMEOUT_DOUBLINGS = 3;
 
+  /** A node that holds requests back says so every 25 ms. It may be late, since it is busy. */
+  static final long HOLD_NOTICE_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+
   /** One doubling is taken back after this long. */
   static final long TIMEOUT_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(1);
 

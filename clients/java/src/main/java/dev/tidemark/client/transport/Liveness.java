@@ -1,5 +1,6 @@
 package dev.tidemark.client.transport;
 
+import static dev.tidemark.client.transport.Constants.HOLD_NOTICE_LIFE_NANOS;
 import static dev.tidemark.client.transport.Constants.MAX_TIMEOUT_DOUBLINGS;
 import static dev.tidemark.client.transport.Constants.TIMEOUT_HALF_LIFE_NANOS;
 
@@ -21,10 +22,12 @@ public final class Liveness {
   private int doublings;
   private final Clock clock;
   private long doubledAt;
+  private volatile long heldBackUntil;
 
   Liveness(Clock clock) {
     this.clock = clock;
     doubledAt = clock.nanos();
+    heldBackUntil = doubledAt;
   }
 
   /** How many replies have arrived on the connection for small requests. */
@@ -37,14 +40,14 @@ public final class Liveness {
     suspect = false;
   }
 
-  /**
-   * The node has a queue of reads, and takes no probes for now. It repeats that within the longest
-   * timeout.
-   */
-  synchronized void noteHoldNotice() {
-    noteReply();
-    doublings = MAX_TIMEOUT_DOUBLINGS;
-    doubledAt = clock.nanos();
+  void noteHoldNotice() {
+    heldBackUntil = clock.nanos() + HOLD_NOTICE_LIFE_NANOS;
+    suspect = false;
+  }
+
+  /** Whether the node has just said that it has a queue of reads, and takes no probes for now. */
+  public boolean holdsBack() {
+    return clock.nanos() - heldBackUntil < 0;
   }
 
   /** How often its timeout is doubled at present. */
