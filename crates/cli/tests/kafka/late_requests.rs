@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use rdkafka::ClientConfig;
-use rdkafka::admin::{NewTopic, TopicReplication};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::message::{Header, OwnedHeaders};
 use rdkafka::producer::{BaseProducer, BaseRecord, Producer as _};
@@ -291,15 +290,11 @@ pub async fn records_beyond_the_end_that_an_open_was_told_stop_its_first_transac
 
 /// To the open, the broker has yet to hear of its topic.
 pub async fn an_open_waits_for_a_topic_that_is_just_being_made(world: &World) {
-    let cards = PartitionId::new("newborn", "cards", 0).unwrap();
-    let make = async {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        let topic = NewTopic::new("newborn-cards-tidemark", 1, TopicReplication::Fixed(1));
-        world.admin.create_topics([&topic], &Default::default()).await.unwrap();
-    };
-    let stores = [cards.store.clone()];
-    let (opened, ()) = tokio::join!(world.log.fence(&cards.task, &stores), make);
-    assert!(!matches!(opened, Err(LogError::Invalid(_))), "{:?}", opened.err());
+    let (proxy, _) = Proxy::start(world).await;
+    let (log, cards) = proxy.job(world, "newborn").await;
+    *proxy.unheard_of.lock().unwrap() = Some("newborn-cards-tidemark");
+    fence(&log, &cards).await;
+    assert_eq!(*proxy.unheard_of.lock().unwrap(), None, "no answer has denied the topic");
 }
 
 /// Its own record and its markers take as many offsets as a newer owner's first write would.

@@ -19,6 +19,7 @@ use crate::fixture::{TIMEOUT, World};
 pub const PRODUCE: [u8; 2] = 0_u16.to_be_bytes();
 const FETCH: [u8; 2] = 1_u16.to_be_bytes();
 const LIST_OFFSETS: [u8; 2] = 2_u16.to_be_bytes();
+const METADATA: [u8; 2] = 3_u16.to_be_bytes();
 pub const INIT_PRODUCER_ID: [u8; 2] = 22_u16.to_be_bytes();
 pub const ADD_PARTITIONS_TO_TXN: [u8; 2] = 24_u16.to_be_bytes();
 pub const END_TXN: [u8; 2] = 26_u16.to_be_bytes();
@@ -37,6 +38,8 @@ pub struct Proxy {
     pub is_down: AtomicBool,
     /// A topic, and the highest offset that it gives for that.
     pub old_end: Mutex<Option<(String, i64)>>,
+    /// The next question about this topic is answered as by a broker that has yet to hear of it.
+    pub unheard_of: Mutex<Option<&'static str>>,
     /// Each fetch takes 2 s.
     pub is_slow: AtomicBool,
     /// The next fetch from offset 3 is answered as by a leader that lacks its offset.
@@ -93,6 +96,7 @@ impl Proxy {
             inserted,
             is_down,
             old_end,
+            unheard_of: Mutex::default(),
             is_slow,
             lacks_offset,
             gate,
@@ -140,6 +144,9 @@ impl Proxy {
                 {
                     request[at] = 1;
                 }
+                if request[4..6] == METADATA {
+                    self.swap_name(&mut request, true);
+                }
                 if request[4..6] == LIST_OFFSETS {
                     Vec::push(&mut lookups.lock().unwrap(), request[8..12].to_vec());
                 }
@@ -172,6 +179,15 @@ impl Proxy {
         }
     }
 
+    /// Swaps the name in [`Self::unheard_of`] for one that no topic has, or back. Returns whether `frame` had it.
+    fn swap_name(&self, frame: &mut [u8], hides: bool) -> bool {
+        let Some(name) = *self.unheard_of.lock().unwrap() else { return false };
+        let other = name.to_uppercase();
+        let (old, new) = if hides { (name, &*other) } else { (&*other, name) };
+        let at = frame.windows(old.len()).position(|it| it == old.as_bytes());
+        at.map(|at| frame[at..at + new.len()].copy_from_slice(new.as_bytes())).is_some()
+    }
+
     /// Puts its own address in place of the broker's, so that all connections come here. `lookups` has the
     /// correlation ids of the requests for offsets.
     async fn reply(
@@ -185,6 +201,9 @@ impl Proxy {
             let mut reply = read_frame(&mut from).await?;
             while let Some(at) = reply.windows(theirs.len()).position(|it| it == theirs) {
                 reply[at..at + ours.len()].copy_from_slice(&ours);
+            }
+            if self.swap_name(&mut reply, false) {
+                *self.unheard_of.lock().unwrap() = None;
             }
             if let Some((topic, end)) = &*self.old_end.lock().unwrap()
                 && lookups.lock().unwrap().iter().any(|id| *id == reply[4..8])
