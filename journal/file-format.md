@@ -44,7 +44,7 @@ A store with no prefix length has one 16-bit binary fuse filter of keys. A store
 filter of prefixes, and two such filters would pass 3 bytes a row. So its filter of keys has 8 bits, and
 is left out if more than half the rows have a prefix of their own. Then a get for an absent key under a
 present prefix may read a block in vain. At first xorf built the filters, from sorted and distinct hashes.
-**Later** we came to [build them ourselves](background-cpu.md#the-second-pass).
+**Later** we came to [build them ourselves](background-cpu.md#the-second-pass), and to [give them fewer bits](lean-filters.md).
 
 ## The manifest
 
