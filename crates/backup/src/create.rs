@@ -42,7 +42,7 @@ impl SnapshotTaker<'_> {
     /// The partitions that a snapshot of `job` must have.
     pub async fn partitions(&self, job: &Name) -> Result<Vec<PartitionId>, Error> {
         let check = async |partition| match self.client.describe_from_memory(&partition).await? {
-            found if found.exists && found.settings.is_some_and(|it| it.without_log) => {
+            found if found.exists && found.settings.as_ref().is_some_and(|it| it.without_log) => {
                 Err(Error::Invalid(format!(
                     "{partition} has no log: its job takes its snapshots itself"
                 )))

@@ -42,6 +42,13 @@ fn the_promises_hold_for_a_stream_jobs_keys_and_calls() {
     assert!(faults(&report) > 0, "{report}");
 }
 
+#[test]
+fn the_promises_hold_for_the_members_of_a_family() {
+    let dir = tempfile::tempdir().unwrap();
+    let report = chaos(dir.path(), &["--seconds", "15", "--seed", "5", "--family"]);
+    assert!(faults(&report) > 0, "{report}");
+}
+
 /// A run with only this fault, so that no order of faults, and no slow machine, can leave it out.
 fn only(fault: &str) {
     let dir = tempfile::tempdir().unwrap();

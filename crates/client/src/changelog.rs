@@ -99,7 +99,7 @@ pub trait Changelog: Send + Sync + 'static {
         partition: &PartitionId,
         settings: Settings,
     ) -> Result<bool, LogError> {
-        Ok(settings.retention_ms != 0 || self.key_time(partition).await?.is_some())
+        Ok(settings.expires() || self.key_time(partition).await?.is_some())
     }
 
     /// Whether an owner's segments end just before their transaction markers, as the Java client's do.

@@ -1,9 +1,8 @@
-//! What a worker and its stores can be told.
+//! What a worker can be told.
 
 use std::time::Duration;
 
 use tidemark_access::Credentials;
-use tidemark_protocol::{Prefix, Settings};
 
 /// How a worker uses the store.
 #[derive(Clone, Debug)]
@@ -68,47 +67,5 @@ impl Config {
             timeout: Duration::from_secs(30),
             max_timestamp_ahead: Duration::ZERO,
         }
-    }
-}
-
-/// A store to open.
-#[derive(Clone, Debug)]
-pub struct StoreSpec {
-    pub(crate) name: String,
-    pub(crate) settings: Settings,
-}
-
-impl StoreSpec {
-    /// A store whose rows never expire.
-    pub fn new(name: &str) -> Self {
-        Self { name: name.into(), settings: Settings::default() }
-    }
-
-    /// Rows expire once stream time is this far past the time at which they were written.
-    #[must_use]
-    pub fn retention(mut self, retention: Duration) -> Self {
-        // Rounded up, since 0 means never.
-        let retention_ms = retention.as_nanos().div_ceil(1_000_000).max(1);
-        self.settings.retention_ms = retention_ms.try_into().unwrap_or(u64::MAX);
-        self
-    }
-
-    /// Ranges mostly stay among keys that share this many leading bytes, which makes them cheaper.
-    /// If none is declared and keys end in a time or a sequence number, the store finds it out.
-    ///
-    /// With a prefix, the random workloads that read one entity did 1.0 to 1.8 times the records
-    /// for each core. That is for a guessed one: what declaring it adds was not measured. None is
-    /// declared by default since only the job knows its keys. Declare it if they vary in length or
-    /// do not end in a time, which defeats the guess. See journal/guessed-prefix.md.
-    #[must_use]
-    pub fn prefix_bytes(self, len: u32) -> Self {
-        self.prefix(Prefix::Bytes(len))
-    }
-
-    /// As [`StoreSpec::prefix_bytes`], for any kind of prefix.
-    #[must_use]
-    pub fn prefix(mut self, prefix: Prefix) -> Self {
-        self.settings.prefix = prefix;
-        self
     }
 }

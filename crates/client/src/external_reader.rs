@@ -16,9 +16,10 @@ use tidemark_rpc::{CallError, Lane};
 
 use crate::constants::{MAX_DEAD_ROWS, RETRIES, UNPIN_TIMEOUT};
 use crate::error::reason;
+use crate::family::Member;
 use crate::route::{IfBusy, Node, Router};
 use crate::shared::Shared;
-use crate::{Error, Range, Row};
+use crate::{Error, Range, Row, StoreSpec};
 
 /// A result, and the one offset at which all of it was read.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,6 +42,7 @@ pub struct Reader {
     snapshot: Option<SnapshotId>,
     /// See [`Reader::patient`].
     is_patient: bool,
+    member: Option<Member>,
     wait: Duration,
     timeout: Duration,
 }
@@ -49,7 +51,17 @@ impl Reader {
     pub(crate) fn new(client: &Shared, id: PartitionId, at_least: Offset, wait: Duration) -> Self {
         let (router, timeout) = (client.router(&id.task), client.config.timeout);
         let (store, incarnation, snapshot, is_patient) = (id.store, 0, None, false);
-        Self { router, store, at_least, incarnation, snapshot, is_patient, wait, timeout }
+        Self {
+            router,
+            store,
+            at_least,
+            incarnation,
+            snapshot,
+            is_patient,
+            member: None,
+            wait,
+            timeout,
+        }
     }
 
     /// Reads one of the partition's snapshots, in place of its present state. Once that is released, reads
@@ -57,6 +69,12 @@ impl Reader {
     #[must_use]
     pub fn at_snapshot(self, id: SnapshotId) -> Self {
         Self { snapshot: Some(id), ..self }
+    }
+
+    /// Reads one member of the `family` that the partition is, with that member's own keys.
+    pub fn member(self, family: &StoreSpec, name: &str) -> Result<Self, Error> {
+        let member = Member { prefix: family.settings()?.prefix, tag: family.tag_of(name)? };
+        Ok(Self { member: Some(member), ..self })
     }
 
     /// Reads durable state, as an owner does. So it also sees a store that is only half filled.
@@ -77,6 +95,13 @@ impl Reader {
 
     /// Several values: as many as one request may ask for, which is 4,096.
     pub async fn multi_get(&self, keys: &[Bytes]) -> Result<At<Vec<Option<Bytes>>>, Error> {
+        let tagged = |member: Member| {
+            let tagged =
+                keys.iter().map(|key| member.key(key).map(|it| Bytes::copy_from_slice(&it)));
+            tagged.collect::<Result<Vec<_>, _>>()
+        };
+        let tagged = self.member.map(tagged).transpose()?;
+        let keys = tagged.as_deref().unwrap_or(keys);
         keys.iter().try_for_each(|key| check_key(key))?;
         if keys.len() > MAX_READS_PER_REQUEST {
             let message =
@@ -101,6 +126,15 @@ impl Reader {
     /// The rows of a range of any length, a page in memory at a time. If the primary is lost on
     /// the way, the stream ends in [`Error::Retry`].
     pub async fn scan(
+        &self,
+        range: Range,
+    ) -> Result<At<BoxStream<'static, Result<Row, Error>>>, Error> {
+        let Some(member) = self.member else { return self.scan_partition(range).await };
+        let At { offset, value } = self.scan_partition(member.range(&range)).await?;
+        Ok(At { offset, value: member.rows(value, range.limit) })
+    }
+
+    async fn scan_partition(
         &self,
         range: Range,
     ) -> Result<At<BoxStream<'static, Result<Row, Error>>>, Error> {

@@ -44,7 +44,7 @@ impl TimeLimit {
     }
 
     pub(crate) fn at(now_ms: u64, config: &Config, settings: Settings) -> Self {
-        let ahead_ms = match (config.max_timestamp_ahead, settings.retention_ms) {
+        let ahead_ms = match (config.max_timestamp_ahead, settings.shortest_retention_ms()) {
             (Duration::ZERO, 0) => MAX_DEFAULT_LEAD_MS,
             (Duration::ZERO, retention_ms) => default_lead_ms(retention_ms),
             (given, _) => given.as_millis().try_into().unwrap_or(u64::MAX),

@@ -7,7 +7,8 @@ use tidemark_protocol::{
 
 use crate::Rows;
 
-/// One of a task's stores: its index among those given to [`Client::open`](crate::Client::open).
+/// One of a task's stores: its index among those given to [`Client::open`](crate::Client::open), where a
+/// [family](crate::StoreSpec::members) counts as its members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Store(pub usize);
 

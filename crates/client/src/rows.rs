@@ -119,9 +119,15 @@ impl Rows {
 
     /// A copy of those, which shares nothing.
     pub(crate) fn copy_between(&self, marks: (Mark, Mark)) -> Self {
-        let size_bytes = self.between(marks).map(|(key, value)| 8 + key.len() + value.len()).sum();
+        Self::copy_of(|| self.between(marks))
+    }
+
+    pub(crate) fn copy_of<'a, I: Iterator<Item = (&'a [u8], &'a [u8])>>(
+        rows: impl Fn() -> I,
+    ) -> Self {
+        let size_bytes = rows().map(|(key, value)| 8 + key.len() + value.len()).sum();
         let mut copy = Self { bytes: Vec::with_capacity(size_bytes), ..Self::default() };
-        self.between(marks).for_each(|(key, value)| copy.push(key, value));
+        rows().for_each(|(key, value)| copy.push(key, value));
         copy
     }
 

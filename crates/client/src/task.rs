@@ -14,11 +14,13 @@ use tidemark_protocol::{
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::constants::{FIRST_SCAN_ROWS, MAX_SCAN_ROWS};
+use crate::family::Home;
 use crate::future_timestamps::{TimeLimit, is_repeated};
 use crate::owner::{Command, Ending, OpenTask};
 use crate::owner_state::{Owner, State};
 use crate::partition::Partition;
 use crate::read::{Read, announce, has_first_page, start_filter_loaders};
+use crate::read_batch::{Routed, route};
 use crate::route::{Call, Waiting};
 use crate::{Answer, Error, Offsets, Query, Range, ReadBatch, Row, Rows, Store};
 
@@ -34,6 +36,9 @@ pub type PendingCommit = BoxFuture<'static, Result<(), Error>>;
 /// transaction is still open, or it goes on as after [`Task::start_commit`].
 pub struct Task {
     owner: Arc<Owner>,
+    /// For each [`Store`].
+    homes: Box<[Home]>,
+    has_family: bool,
     committer: mpsc::UnboundedSender<Command>,
     _senders: Vec<Spawned<()>>,
     _filter_loaders: Vec<Spawned<()>>,
@@ -57,7 +62,10 @@ impl Drop for Task {
 
 impl Task {
     pub(crate) fn new(OpenTask { owner, committer, senders }: OpenTask) -> Self {
+        let homes = Home::all(owner.stores.iter().map(|store| store.settings));
         Self {
+            has_family: homes.iter().any(|home| home.member.is_some()),
+            homes,
             clock_ms: owner.client.env.wall_clock_ms(),
             _filter_loaders: start_filter_loaders(&owner).collect(),
             owner,
@@ -81,15 +89,15 @@ impl Task {
     /// # Panics
     /// If the task has no such store.
     pub fn epoch(&self, store: Store) -> Epoch {
-        self.owner.stores[store.0].epoch
+        self.owner.stores[self.homes[store.0].partition].epoch
     }
 
-    /// How far the store has come.
+    /// How far the store has come. The members of a family share their offsets.
     ///
     /// # Panics
     /// If the task has no such store.
     pub fn offsets(&self, store: Store) -> Offsets {
-        self.owner.state().partitions[store.0].tail.offsets()
+        self.owner.state().partitions[self.homes[store.0].partition].tail.offsets()
     }
 
     /// How many of this task's queries so far have needed a node's answer, prefetched or not.
@@ -127,7 +135,16 @@ impl Task {
 
     /// The rows of a range of any length, a page in memory at a time.
     pub fn scan(&mut self, store: Store, range: Range) -> BoxStream<'_, Result<Row, Error>> {
-        if let Err(invalid) = self.check_store(store).and_then(|()| range.check()) {
+        match self.home(store) {
+            Ok(Home { partition, member: None }) => self.scan_partition(Store(partition), range),
+            Ok(Home { partition, member: Some(member) }) => member
+                .rows(self.scan_partition(Store(partition), member.range(&range)), range.limit),
+            Err(invalid) => stream::iter([Err(invalid.into())]).boxed(),
+        }
+    }
+
+    fn scan_partition(&mut self, store: Store, range: Range) -> BoxStream<'_, Result<Row, Error>> {
+        if let Err(invalid) = range.check() {
             return stream::iter([Err(invalid.into())]).boxed();
         }
         let first = (self, (!range.is_empty()).then(|| range.clone()), range, FIRST_SCAN_ROWS);
@@ -181,10 +198,28 @@ impl Task {
         Ok(answers)
     }
 
-    /// Answers all queries of `batch`, mostly in one round trip at most.
+    /// Answers all queries of `batch`, mostly in one round trip at most. But each range of a family's member
+    /// that goes across prefixes is a [scan](Task::scan) by itself.
     pub async fn read_batch(&mut self, batch: &mut ReadBatch) -> Result<(), Error> {
         self.check_batch(batch)?;
-        batch.parts().1.reset();
+        batch.reset();
+        if self.has_family {
+            let routed = self.route_batch(batch).await?;
+            return self.read_partitions(routed.batch).await;
+        }
+        self.read_partitions(batch).await
+    }
+
+    async fn route_batch<'b>(&mut self, batch: &'b mut ReadBatch) -> Result<Routed<'b>, Error> {
+        let mut routed = Routed::new(batch, &self.homes)?;
+        for (number, store, range) in std::mem::take(&mut routed.scans) {
+            let rows: Vec<_> = self.scan(store, range).try_collect().await?;
+            routed.batch.set_answer(number, &rows);
+        }
+        Ok(routed)
+    }
+
+    async fn read_partitions(&mut self, batch: &mut ReadBatch) -> Result<(), Error> {
         let mut read = Read::start(&self.owner, batch)?;
         self.node_reads += self.count_reads(read.queries, read.node_reads());
         read.finish().await
@@ -197,6 +232,14 @@ impl Task {
     /// that gave it.
     pub async fn read_some(&mut self, batch: &mut ReadBatch) -> Result<(), Error> {
         self.check_batch(batch)?;
+        if self.has_family {
+            let routed = self.route_batch(batch).await?;
+            return self.read_some_partitions(routed.batch).await;
+        }
+        self.read_some_partitions(batch).await
+    }
+
+    async fn read_some_partitions(&mut self, batch: &mut ReadBatch) -> Result<(), Error> {
         let mut read = Read::start(&self.owner, batch)?;
         let (queries, node_reads) = (read.queries, read.node_reads());
         read.finish_some().await?;
@@ -228,29 +271,35 @@ impl Task {
 
     /// As [`Task::prefetch`], for the queries of `batch`.
     pub fn prefetch_batch(&mut self, batch: &ReadBatch) {
-        announce(&self.owner, batch.queries(), |query| self.check(query).is_ok());
+        if !self.has_family {
+            return announce(&self.owner, batch.queries(), |query| self.check(query).is_ok());
+        }
+        let mut routed = Vec::with_capacity(2 * batch.queries().len());
+        for query in QueryRef::all(batch.queries()).filter(|&query| self.check(query).is_ok()) {
+            // An invalid one is left for its read to report.
+            _ = route(self.homes[query.store()], query, &mut routed);
+        }
+        announce(&self.owner, &routed, |_| true);
     }
 
     fn check_batch(&self, batch: &ReadBatch) -> Result<(), Invalid> {
-        if batch.is_surely_valid(self.owner.stores.len()) {
+        if batch.is_surely_valid(self.homes.len()) {
             return Ok(());
         }
         QueryRef::all(batch.queries()).try_for_each(|query| self.check(query))
     }
 
     fn check(&self, query: QueryRef<'_>) -> Result<(), Invalid> {
-        self.check_store(Store(query.store()))?;
+        self.home(Store(query.store()))?;
         let QueryRef::Range(_, range) = query else { return check_key(query.key()) };
         check_bound(range.keys.start)?;
         range.keys.end.map_or(Ok(()), check_bound)
     }
 
-    fn check_store(&self, Store(store): Store) -> Result<(), Invalid> {
-        let count = self.owner.stores.len();
-        if store >= count {
-            return Err(Invalid::new(format!("there is no store {store}: the task has {count}")));
-        }
-        Ok(())
+    fn home(&self, Store(store): Store) -> Result<Home, Invalid> {
+        let count = self.homes.len();
+        let unknown = || Invalid::new(format!("there is no store {store}: the task has {count}"));
+        self.homes.get(store).copied().ok_or_else(unknown)
     }
 
     /// Writes a row in the open transaction. Timestamps are in milliseconds since 1970. A store
@@ -271,12 +320,18 @@ impl Task {
         self.write(store, Record { key, value: None, timestamp })
     }
 
-    fn write(&mut self, store: Store, mut record: Record<'_>) -> Result<(), Error> {
-        self.check_store(store)?;
+    fn write(&mut self, store: Store, record: Record<'_>) -> Result<(), Error> {
+        let Home { partition, member } = self.home(store)?;
+        let tagged = member.map(|member| member.key(record.key)).transpose()?;
+        let key = tagged.as_deref().unwrap_or(record.key);
+        self.write_partition(Store(partition), Record { key, ..record })
+    }
+
+    fn write_partition(&mut self, store: Store, mut record: Record<'_>) -> Result<(), Error> {
         let opened = &self.owner.stores[store.0];
         let config = &self.owner.client.config;
         let limit = |clock_ms| TimeLimit::at(clock_ms, config, opened.settings);
-        if opened.settings.retention_ms != 0 && !limit(self.clock_ms).accepts(record.timestamp) {
+        if opened.settings.expires() && !limit(self.clock_ms).accepts(record.timestamp) {
             self.clock_ms = self.owner.client.env.wall_clock_ms();
             limit(self.clock_ms).check_write(&opened.id, record.timestamp)?;
         }

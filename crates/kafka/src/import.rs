@@ -235,7 +235,7 @@ impl Importer {
                 return Ok(None);
             }
             // A dropped store tells its predecessor's settings, which a rebuild may be replacing.
-            let found = store.settings.filter(|_| store.exists);
+            let found = store.settings.clone().filter(|_| store.exists);
             let settings = settings_to_resume(settings, found.map(Settings::from));
             let fits =
                 store.changelog_id == extent.id.bytes() && store.settings == Some(settings.into());

@@ -74,10 +74,7 @@ impl StoreFormat {
         let retention_ms = retention.and_then(|time| time.as_millis().try_into().ok());
         match self.key_suffix_bytes() {
             0 => Settings::default(),
-            _ => Settings {
-                retention_ms: retention_ms.map_or(0, with_segment),
-                prefix: Prefix::Escaped,
-            },
+            _ => Settings::new(retention_ms.map_or(0, with_segment), Prefix::Escaped),
         }
     }
 

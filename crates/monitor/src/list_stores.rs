@@ -61,7 +61,7 @@ impl StoreSummary {
                 self.stored_bytes = self.stored_bytes.saturating_add(description.stored_bytes);
                 self.max_runs = self.max_runs.max(description.runs);
                 self.has_streams_rows |= description.has_streams_rows;
-                let settings = description.settings.unwrap_or_default();
+                let settings = description.settings.clone().unwrap_or_default();
                 (self.retention_ms, self.without_log) =
                     (settings.retention_ms, settings.without_log);
             }

@@ -38,6 +38,10 @@ impl OwnerRequests {
             open.topology.clear();
             open.notes_catch_up = false;
         }
+        if !open.settings.family.is_none() {
+            self.claimer.member.look_for_format(Format::V4).await?;
+            self.claimer.member.format().require(Format::V4, "a family")?;
+        }
         let mut primary = self.primary(request.partition.as_ref()).await?;
         // An operator may have put a manifest in place that needs no replay, and an idle primary has not seen it.
         if open_and_drop::has_lost_rows(&primary, &open) {

@@ -157,6 +157,9 @@ fn check_offer(
             on_new_log(&image.snapshot().meta, ChangelogId::new(&offer.changelog_id)?, offset)
         }
     };
+    if !meta.settings.family.is_none() {
+        format.require(Format::V4, "a family").map_err(|refusal| Invalid::new(refusal.message))?;
+    }
     // The next open sets it anew.
     meta.catch_up_end = Offset::ZERO;
     if format < Format::V3 {

@@ -16,7 +16,7 @@ impl Format {
     pub const V2: Self = Self(2);
     /// Manifests may have what a job declares of itself, and the ids of a snapshot's input topics. Each has a spare.
     pub const V3: Self = Self(3);
-    /// Filters may have any number of bits for each key.
+    /// Filters may have any number of bits for each key, and a partition may be a family.
     pub const V4: Self = Self(4);
     /// The highest that this release can read, and that of a new cluster.
     pub const NEWEST: Self = Self::V4;

@@ -2,6 +2,7 @@
 
 mod activity_totals;
 mod clone_stage;
+mod family;
 mod format_version;
 mod grpc_codec;
 mod health_totals;
@@ -26,6 +27,7 @@ mod trouble;
 mod waits;
 
 pub use crate::clone_stage::CloneStage;
+pub use crate::family::{Family, RangePrefix};
 pub use crate::format_version::Format;
 pub use crate::grpc_codec::{Parcel, UNCOUNTED_MESSAGE_BYTES, sum_fields};
 pub use crate::ids::{Epoch, Generation, Incarnation, LogEpoch, Offset, Timestamp};

@@ -94,7 +94,7 @@ async fn run(load: Load, size: u64, flush_rows: u64) {
     let metric = |name| forest.metrics().iter().find(|it| it.0 == name).unwrap().1 as f64;
     let tree = forest.tree(PartitionId::new("job", "store", 0).unwrap());
     let writer = tree.claim(&|| true).await.unwrap();
-    let retained = Settings { retention_ms: size, prefix: Prefix::Bytes(8) };
+    let retained = Settings::new(size, Prefix::Bytes(8));
     let settings = if load == Load::Retention { retained } else { Settings::default() };
     let (mut n, mut runs, mut most_rows) = (0, Vec::new(), 0f64);
     let (mut writing, mut reading) = (Duration::ZERO, Duration::ZERO);

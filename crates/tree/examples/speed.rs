@@ -47,7 +47,7 @@ async fn main() {
         let forest = Forest::new(env.clone(), storage, None, config);
         let tree = forest.tree(PartitionId::new("job", name, 0).unwrap());
         let writer = tree.claim(&|| true).await.unwrap();
-        let settings = Settings { retention_ms: 0, prefix: Prefix::Bytes(prefix_bytes) };
+        let settings = Settings::new(0, Prefix::Bytes(prefix_bytes));
         let head =
             PartitionMeta { incarnation: Incarnation(1), settings, ..PartitionMeta::default() };
         let (mut flushing, mut compacting, mut keys) = (Duration::ZERO, Duration::ZERO, Vec::new());

@@ -81,6 +81,10 @@ pub const MAX_HEAD_STARTS: usize = 16;
 pub const MAX_COMPRESSION: usize = 4;
 /// A block with this many rows may be closed early. That keeps the index near half a byte a row.
 pub const MIN_BLOCK_ROWS: usize = 12;
+/// A family's block may grow to this many times the usual size, to end with a prefix.
+pub const FAMILY_BLOCK_STRETCH: usize = 2;
+/// A block that is to be read from the disk cache is compared with this many before it, to share a read.
+pub const SHARED_READ_DISTANCE: usize = 12;
 /// lz4's acceleration: how many bytes it steps over at first, while it looks for a match.
 pub const LZ4_ACCELERATION: i32 = 5;
 /// An SST is packed with it unless that adds this part to its size.

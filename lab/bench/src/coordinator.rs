@@ -8,7 +8,6 @@ use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidemark_client::{Client, Config, TaskId};
 use tidemark_log::LogClient;
-use tidemark_payments::Table;
 use tidemark_protocol::wire::Route;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
@@ -26,10 +25,11 @@ use crate::placement_watcher::PlacementWatcher;
 use crate::progress::{Progress, ProgressSink};
 use crate::report::{Outcome, Report};
 use crate::sampler::Sampler;
+use crate::stores::Layout;
 use crate::task_work::TaskWork;
 use crate::timeline::{Second, Timeline};
 use crate::worker_pool::WorkerPool;
-use crate::{Scenario, machine_memory, stores};
+use crate::{Scenario, machine_memory};
 
 /// Runs a scenario. Dropping the future ends every process that it started and deletes their files.
 pub async fn run(
@@ -87,6 +87,7 @@ struct Run<'a> {
     deployment: &'a mut Deployment,
     on_progress: ProgressSink<'a>,
     tasks: Vec<TaskId>,
+    layout: Layout,
     client: Client,
     log: LogClient,
     sampler: Sampler,
@@ -149,6 +150,7 @@ impl<'a> Run<'a> {
             true => Checks::start(backend, &run_config, |_| true).await?,
             false => Checks::delegate(checkers, &run_config).await?,
         };
+        let layout = run_config.layout();
         let pool = WorkerPool::start(workers, run_config, checks.reads(), on_progress).await?;
         let warm_up_s = scenario.warm_up.as_secs() as usize;
         let seconds = vec![Second::default(); warm_up_s + scenario.duration.as_secs() as usize];
@@ -164,6 +166,7 @@ impl<'a> Run<'a> {
             deployment,
             on_progress,
             tasks,
+            layout,
             client,
             log,
             sampler,
@@ -378,7 +381,7 @@ impl<'a> Run<'a> {
         self.deployment.check_alive()?;
         self.pool.tell_all(Command::Exit).await?;
         if self.deployment.local.is_none() && !self.deployment.keeps_job {
-            delete_job(&self.client, &self.log, &self.tasks).await?;
+            delete_job(&self.client, &self.log, &self.tasks, self.layout).await?;
         }
         Ok(Report::new(&Outcome {
             scenario: self.scenario,
@@ -437,9 +440,14 @@ async fn await_nodes(deployment: &Deployment, sampler: &Sampler, is_new: bool) -
     }
 }
 
-async fn delete_job(client: &Client, log: &LogClient, tasks: &[TaskId]) -> Result<()> {
+async fn delete_job(
+    client: &Client,
+    log: &LogClient,
+    tasks: &[TaskId],
+    layout: Layout,
+) -> Result<()> {
     let partitions =
-        tasks.iter().flat_map(|id| Table::ALL.map(|table| stores::partition(id, table)));
+        tasks.iter().flat_map(|id| layout.firsts().map(move |table| layout.partition(id, table)));
     let drop_store = |partition| async move { client.drop_store(&partition).await };
     stream::iter(partitions).map(drop_store).buffer_unordered(256).try_collect::<()>().await?;
     for job in tasks.chunk_by(|one, next| one.job == next.job) {

@@ -13,6 +13,7 @@ use tidemark_protocol::{Invalid, TaskId};
 use crate::checker::Checked;
 use crate::machines::Counters;
 use crate::scenario::Workers;
+use crate::stores::Layout;
 use crate::task_work::TaskWork;
 use crate::timeline::Work;
 use crate::zones::ZoneCount;
@@ -67,6 +68,11 @@ pub(crate) struct RunConfig {
 }
 
 impl RunConfig {
+    pub fn layout(&self) -> Layout {
+        let has_family = !self.workload.no_family && self.peer.is_none();
+        Layout { has_family, retention: self.workload.retention }
+    }
+
     pub fn is_idle(&self, task: u32) -> bool {
         task >= self.workload.busy_tasks()
     }

@@ -225,6 +225,11 @@ impl Scenario {
         self.load = payments_per_s as f64 / self.workload.payments_per_s as f64;
     }
 
+    /// Gives each of the job's tables a partition of its own.
+    pub fn split_family(&mut self) {
+        self.workload.no_family = true;
+    }
+
     /// Spreads the same state and rate over this many tasks.
     pub fn spread(&mut self, tasks: u32) {
         self.workload.tasks = tasks;

@@ -9,6 +9,7 @@
 mod clock;
 mod constants;
 mod convergence;
+mod family;
 mod faults;
 mod large_state;
 mod link;

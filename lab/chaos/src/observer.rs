@@ -143,7 +143,7 @@ pub(crate) async fn read_externally(context: &RunContext, task: u32) {
 
 fn random_key(context: &RunContext, rng: &mut Rng) -> Key {
     match context.options.workload {
-        Workload::Mixed => row_encoding::random_key(rng),
+        Workload::Mixed | Workload::Family => row_encoding::random_key(rng),
         Workload::Large => large_state::key_to_read(rng),
         Workload::Streams => stream_keys::key(rng.u32(..EVENTS)),
     }
@@ -151,7 +151,7 @@ fn random_key(context: &RunContext, rng: &mut Rng) -> Key {
 
 fn random_range(context: &RunContext, rng: &mut Rng) -> Query {
     match context.options.workload {
-        Workload::Mixed => row_encoding::random_range(rng),
+        Workload::Mixed | Workload::Family => row_encoding::random_range(rng),
         Workload::Large => large_state::random_range(rng),
         Workload::Streams => {
             let event = rng.u32(..EVENTS);

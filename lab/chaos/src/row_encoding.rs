@@ -12,6 +12,7 @@ use tidemark_client::{Direction, KeyRange, PartitionId, Range, StoreSpec, TaskId
 use tidemark_protocol::Record;
 
 use crate::Workload;
+use crate::family::{self, FAMILY};
 
 pub(crate) const STORES: [&str; 3] = ["plain", "grouped", "window"];
 pub(crate) const RETENTIONS_MS: [u64; 3] = [0, 0, 8000];
@@ -51,12 +52,13 @@ pub(crate) const EVERYTHING: Query =
 
 pub(crate) fn specs(workload: Workload) -> Vec<StoreSpec> {
     let prefix_bytes = match workload {
-        Workload::Mixed | Workload::Large => PREFIX_BYTES,
+        Workload::Mixed | Workload::Large | Workload::Family => PREFIX_BYTES,
         Workload::Streams => STREAM_PREFIX_BYTES,
     };
     let spec = |store: usize| {
         let spec = StoreSpec::new(STORES[store]).prefix_bytes(prefix_bytes[store]);
         match RETENTIONS_MS[store] {
+            _ if store == FAMILY && matches!(workload, Workload::Family) => family::spec(),
             0 => spec,
             ms => spec.retention(Duration::from_millis(ms)),
         }

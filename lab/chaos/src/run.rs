@@ -25,6 +25,7 @@ use crate::constants::{
     HIDDEN_FAULTS, MAX_UNCHECKED_BATCHES, PROGRESS_EVERY_US, WHOLE_LARGE_LOG, WORKERS,
 };
 use crate::convergence::converge;
+use crate::family::{FAMILY, MEMBER_RETENTIONS_MS};
 use crate::local_cluster::{LocalCluster, Node};
 use crate::observer::{self, Follower};
 use crate::preload_shim::Shim;
@@ -68,6 +69,8 @@ pub struct Options {
 pub enum Workload {
     /// Independent calls on random keys.
     Mixed,
+    /// The same, but one store is a family whose members have different retentions.
+    Family,
     /// Keys of an entity and a time, mostly with no declared prefix; queues; and changes to what was
     /// prefetched.
     Streams,
@@ -138,7 +141,8 @@ impl Options {
 /// that the run could not take place; a broken promise is in the report.
 pub async fn run(options: Options) -> Result<Report> {
     let (record, entries) = mpsc::channel(MAX_UNCHECKED_BATCHES);
-    let checking = tokio::task::spawn_blocking(|| check(entries));
+    let workload = options.workload;
+    let checking = tokio::task::spawn_blocking(move || check(workload, entries));
     let context = set_up(options.clone(), record).await?;
     let follower = Follower::new(&context);
     let readers =
@@ -245,8 +249,11 @@ async fn set_up(options: Options, record: mpsc::Sender<Vec<Entry>>) -> Result<Ru
     })
 }
 
-fn check(mut batches: mpsc::Receiver<Vec<Entry>>) -> Verdict {
+fn check(workload: Workload, mut batches: mpsc::Receiver<Vec<Entry>>) -> Verdict {
     let mut checker = Checker::new(&RETENTIONS_MS);
+    if matches!(workload, Workload::Family) {
+        checker = checker.with_family(FAMILY, &MEMBER_RETENTIONS_MS);
+    }
     let (mut shown, mut next_progress) = (0, PROGRESS_EVERY_US);
     while let Some(batch) = batches.blocking_recv() {
         let at = batch.last().map_or(0, |entry| entry.at);

@@ -43,7 +43,8 @@ struct Logged {
 
 #[derive(Default)]
 pub(crate) struct Changelog {
-    retention_ms: u64,
+    /// Keys take turns at these.
+    retentions_ms: Vec<u64>,
     /// State is known at offsets from `horizon` to `end`.
     horizon: u64,
     end: u64,
@@ -53,8 +54,8 @@ pub(crate) struct Changelog {
 }
 
 impl Changelog {
-    pub fn new(retention_ms: u64) -> Self {
-        Self { retention_ms, ..Self::default() }
+    pub fn new(retentions_ms: &[u64]) -> Self {
+        Self { retentions_ms: retentions_ms.into(), ..Self::default() }
     }
 
     pub fn horizon(&self) -> u64 {
@@ -102,7 +103,8 @@ impl Changelog {
     pub fn answer(&self, offset: u64, overlay: &Overlay, query: Query) -> Vec<Row> {
         let live = |(key, version): (Key, RowVersion)| {
             let age_ms = overlay.stream_time_ms - version.written_ms;
-            let expired = self.retention_ms != 0 && age_ms >= self.retention_ms;
+            let retention_ms = self.retentions_ms[key as usize % self.retentions_ms.len()];
+            let expired = retention_ms != 0 && age_ms >= retention_ms;
             Some((key, version.value.filter(|_| !expired)?))
         };
         let (keys, reverse, limit) = match query {
@@ -140,11 +142,11 @@ impl Changelog {
         let (right_row, got_row) = (right.get(index), got.get(index));
         let mut lines = vec![format!(
             "row {index} should be {right_row:?} of {} rows and was {got_row:?} of {}; \
-             stream time {} ms, retention {} ms",
+             stream time {} ms, retention {:?} ms",
             right.len(),
             got.len(),
             overlay.stream_time_ms,
-            self.retention_ms
+            self.retentions_ms
         )];
         let mut keys: Vec<Key> = right_row.iter().chain(&got_row).map(|row| row.0).collect();
         keys.dedup();

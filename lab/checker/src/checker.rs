@@ -7,7 +7,7 @@ use crate::{Entry, Event, Micros, Verdict};
 
 /// Checks one job's history incrementally.
 pub struct Checker {
-    retentions_ms: Vec<u64>,
+    retentions_ms: Vec<Vec<u64>>,
     tasks: BTreeMap<u32, Task>,
     remarks: RecentEvents,
     forgot_at: Micros,
@@ -18,12 +18,19 @@ impl Checker {
     /// For tasks with one store for each retention given. 0 keeps rows for ever.
     pub fn new(retentions_ms: &[u64]) -> Self {
         Self {
-            retentions_ms: retentions_ms.to_vec(),
+            retentions_ms: retentions_ms.iter().map(|&ms| vec![ms]).collect(),
             tasks: BTreeMap::new(),
             remarks: RecentEvents::default(),
             forgot_at: 0,
             verdict: Verdict::default(),
         }
+    }
+
+    /// Makes `store` a family, with a retention for each member. Key `k` belongs to member `k % members`.
+    #[must_use]
+    pub fn with_family(mut self, store: usize, retentions_ms: &[u64]) -> Self {
+        self.retentions_ms[store] = retentions_ms.into();
+        self
     }
 
     /// Takes the next entry of the history.

@@ -31,8 +31,8 @@ pub(crate) struct Partition {
 }
 
 impl Partition {
-    pub fn new(store: usize, retention_ms: u64) -> Self {
-        Self { store, log: Changelog::new(retention_ms), ..Self::default() }
+    pub fn new(store: usize, retentions_ms: &[u64]) -> Self {
+        Self { store, log: Changelog::new(retentions_ms), ..Self::default() }
     }
 
     pub fn extend(

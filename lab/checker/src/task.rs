@@ -18,9 +18,9 @@ pub(crate) struct Task {
 }
 
 impl Task {
-    pub fn new(retentions_ms: &[u64]) -> Self {
+    pub fn new(retentions_ms: &[Vec<u64>]) -> Self {
         let stores = retentions_ms.iter().enumerate();
-        let partitions = stores.map(|(store, &ms)| Partition::new(store, ms)).collect();
+        let partitions = stores.map(|(store, ms)| Partition::new(store, ms)).collect();
         Self { partitions, ..Self::default() }
     }
 

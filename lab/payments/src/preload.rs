@@ -38,7 +38,7 @@ impl<'a, S: State> Preload<'a, S> {
             for first in (0..input.cards()).step_by(TRANSACTION_ROWS) {
                 let cards = (first..input.cards()).take(TRANSACTION_ROWS);
                 pace(cards.len()).await;
-                preload.commit_cards(cards, 0).await?;
+                preload.commit_cards(cards, input.time_ms(0), 0).await?;
             }
         }
         let slice = (flush_age.as_secs_f64() * input.payments_per_s() as f64).max(1.0) as usize;
@@ -56,25 +56,27 @@ impl<'a, S: State> Preload<'a, S> {
 
     /// Writes each card once, since a flush would drop its earlier values anyway.
     async fn commit_payments(&mut self, start: u64, end: u64) -> Result<(), S::Error> {
-        let mut cards = Vec::new();
+        // A card is dated by the last event, or it would move the stream time that a family shares.
+        let (mut cards, mut time_ms) = (Vec::new(), 0);
         for payment in (start..end).map(|position| self.input.payment(position)) {
             if !payment.is_repeat() {
                 record(self.input, self.state, &payment)?;
                 self.payments[payment.card_index as usize] += 1;
                 cards.push(payment.card_index);
+                time_ms = payment.time_ms;
             }
         }
         cards.sort_unstable();
         cards.dedup();
-        self.commit_cards(cards, end).await
+        self.commit_cards(cards, time_ms, end).await
     }
 
     async fn commit_cards(
         &mut self,
         cards: impl IntoIterator<Item = u32>,
+        time_ms: u64,
         position: u64,
     ) -> Result<(), S::Error> {
-        let time_ms = self.input.time_ms(position.saturating_sub(1));
         for card_index in cards {
             let profile = Profile { card_index, payments: self.payments[card_index as usize] };
             let key = self.input.card_key(card_index);

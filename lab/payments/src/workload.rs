@@ -34,6 +34,10 @@ pub struct Workload {
     /// Keeps nearly all reads to a small part of the state.
     #[serde(default)]
     pub working_set: Option<WorkingSet>,
+    /// In Tidemark, `profile` and `history` are stores of their own, and no family. That about doubles the disk
+    /// reads, so it is off. Turn it on to compare, or for nodes below format 4. See journal/families.md.
+    #[serde(default)]
+    pub no_family: bool,
 }
 
 /// The rows that nearly all payments read. Its cards are scattered among the others in key order.
@@ -135,6 +139,7 @@ impl Workload {
             busiest: 10.0,
             idle_share: 0.0,
             working_set: None,
+            no_family: false,
         }
     }
 }

@@ -125,6 +125,7 @@ impl Rig {
             busiest: 1.0,
             idle_share: 0.0,
             working_set: None,
+            no_family: false,
         };
         let input = workload.inputs(11).remove(0);
         let mut maps = Maps::default();

@@ -312,7 +312,7 @@ async fn break_disk(world: &Arc<World>, process: Process) {
 /// For a while, trims or compacts the log up to the store's durable offset.
 async fn forget(world: &World, partition: Partition, fault: Fault) -> Option<()> {
     // Log compaction would change stream time, and with it the age of rows.
-    if fault == CompactLog && world.plan.stores[partition.store].retention_ms != 0 {
+    if fault == CompactLog && world.plan.stores[partition.store].expires() {
         return None;
     }
     let (end, mut forgotten) = (world.executor.now() + a_while(&world.rng), Offset::ZERO);

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use tidemark_client::StoreSpec;
-use tidemark_protocol::{PartitionId, Prefix, Settings, TaskId};
+use tidemark_protocol::{Family, PartitionId, Prefix, Settings, TaskId};
 use tidemark_tree::Warmth;
 
 use crate::actors::StreamKeys;
-use crate::constants::MAX_NODES;
+use crate::constants::{MAX_NODES, RETENTIONS_MS};
 use crate::faults::Fault;
 use crate::rng::SeededRng;
 
@@ -15,6 +15,7 @@ pub(crate) const JOB: &str = "job";
 /// It has the same tasks and stores, in the plans that take snapshots.
 pub(crate) const JOB_WITHOUT_LOG: &str = "logless";
 const STORE_NAMES: [&str; 3] = ["cards", "seen", "windows"];
+const MEMBER_NAMES: [&str; 3] = ["history", "profile", "limits"];
 
 /// One store of one task, by their indexes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,9 +100,9 @@ pub(crate) struct Plan {
 impl Plan {
     pub(crate) fn draw(rng: &SeededRng) -> Self {
         let millis = |choices: &[u64]| Duration::from_millis(rng.pick(choices));
-        let store = |_| Settings {
-            retention_ms: rng.pick(&[0, 0, 300, 5_000]),
-            prefix: Prefix::Bytes(rng.pick(&[0, 1, 1, 2, 2, 8, 70])),
+        let store = |_| {
+            let retention_ms = rng.pick(&[0, 0, 300, 5_000]);
+            Settings::new(retention_ms, Prefix::Bytes(rng.pick(&[0, 1, 1, 2, 2, 8, 70])))
         };
         let huge_values = rng.one_in(16);
         Self {
@@ -174,6 +175,32 @@ impl Plan {
         Self { reads_new_ids: true, key_letters: 7, ..self }
     }
 
+    /// The same, but one of its partitions is a family.
+    pub(crate) fn with_family(mut self, rng: &SeededRng) -> Self {
+        let names = MEMBER_NAMES.into_iter().take(rng.pick(&[1, 2, 2, 3, 3]));
+        let family = Family::new(names.map(|name| (name, rng.pick(&RETENTIONS_MS))));
+        let prefix = Prefix::Bytes(rng.pick(&[1, 2, 2, 8, self.key_filler_bytes as u32 + 1]));
+        let settings = Settings::of_family(prefix, family.expect("it has a few members"));
+        let store = rng.below(self.stores.len());
+        self.stores[store] = settings.expect("it has a prefix");
+        self
+    }
+
+    /// For each [`Store`](tidemark_client::Store) of an owner: its partition, and its tag if that is a family.
+    pub(crate) fn homes(&self) -> Vec<(usize, Option<u8>)> {
+        let homes = |(store, settings): (usize, &Settings)| match settings.family.retentions_ms() {
+            [] => vec![(store, None)],
+            members => (0..members.len() as u8).map(|tag| (store, Some(tag))).collect(),
+        };
+        self.stores.iter().enumerate().flat_map(homes).collect()
+    }
+
+    /// No key is shorter, so that each has the prefix of a family.
+    pub(crate) fn least_key_bytes(&self) -> usize {
+        let family = self.stores.iter().find(|settings| !settings.family.is_none());
+        family.map_or(0, |settings| settings.prefix.to_fields().0 as usize)
+    }
+
     /// A node is judged only against others, and mostly while no other fault is under way.
     pub(crate) fn with_half_working_nodes(self) -> Self {
         let (nodes, fault_gap) = (self.nodes.max(2), self.fault_gap * 3);
@@ -209,7 +236,12 @@ impl Plan {
 
 pub(crate) fn spec(name: &str, settings: Settings) -> StoreSpec {
     let spec = StoreSpec::new(name).prefix(settings.prefix);
+    let member =
+        |(name, &retention_ms)| self::spec(name, Settings::new(retention_ms, Prefix::NONE));
     match settings.retention_ms {
+        _ if !settings.family.is_none() => {
+            spec.members(MEMBER_NAMES.into_iter().zip(settings.family.retentions_ms()).map(member))
+        }
         0 => spec,
         retention_ms => spec.retention(Duration::from_millis(retention_ms)),
     }

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use crate::actors::{Nodes, Operator, Workers};
 use crate::constants::{
-    FIRST_BACKUP_SEED, FIRST_FILTER_SEED, FIRST_HALF_WORKING_SEED, FIRST_SLOW_STORAGE_SEED,
-    FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED, MAX_DEAD_ROWS,
+    FIRST_BACKUP_SEED, FIRST_FAMILY_SEED, FIRST_FILTER_SEED, FIRST_HALF_WORKING_SEED,
+    FIRST_SLOW_STORAGE_SEED, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED,
+    MAX_DEAD_ROWS,
 };
 use crate::failpoints::Failpoints;
 use crate::faults::ActiveFaults;
@@ -52,6 +53,13 @@ impl World {
                 Plan { slows_only_storage: true, ..plan.with_half_working_nodes() }
             }
             FIRST_HALF_WORKING_SEED.. => plan.with_half_working_nodes(),
+            FIRST_FAMILY_SEED.. => match seed % 8 {
+                0 | 4 => plan,
+                2 => plan.for_backups(),
+                6 => plan.for_filters(&rng),
+                _ => plan.for_streams(&rng),
+            }
+            .with_family(&rng),
             FIRST_FILTER_SEED.. if seed % 4 == 1 => plan.for_streams(&rng).for_filters(&rng),
             FIRST_FILTER_SEED.. => plan.for_filters(&rng),
             FIRST_BACKUP_SEED.. if seed % 4 == 1 => plan.for_streams(&rng).for_backups(),

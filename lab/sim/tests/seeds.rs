@@ -1,8 +1,8 @@
 //! The promises hold on a few hundred seeds, and those seeds reach the situations that matter.
 
 use tidemark_sim::{
-    Batch, FIRST_BACKUP_SEED, FIRST_FILTER_SEED, FIRST_HALF_WORKING_SEED, FIRST_SLOW_STORAGE_SEED,
-    FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED, run,
+    Batch, FIRST_BACKUP_SEED, FIRST_FAMILY_SEED, FIRST_FILTER_SEED, FIRST_HALF_WORKING_SEED,
+    FIRST_SLOW_STORAGE_SEED, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED, run,
 };
 
 const SEEDS: u64 = 500;
@@ -11,6 +11,7 @@ const TRIM_SEEDS: u64 = 60;
 const SNAPSHOT_SEEDS: u64 = 60;
 const BACKUP_SEEDS: u64 = 40;
 const FILTER_SEEDS: u64 = 60;
+const FAMILY_SEEDS: u64 = 48;
 const HALF_WORKING_SEEDS: u64 = 80;
 const SLOW_STORAGE_SEEDS: u64 = 20;
 
@@ -187,6 +188,18 @@ const FILTER_SITUATIONS: &[&str] = &[
     "takeover",
 ];
 
+const FAMILY_SITUATIONS: &[&str] = &[
+    "backup made",
+    "batch answered in part",
+    "batch cancelled",
+    "compaction",
+    "external read",
+    "leap of stream time aborted",
+    "read at a snapshot",
+    "read of a family's member",
+    "takeover",
+];
+
 const HALF_WORKING_SITUATIONS: &[&str] = &[
     "node found unreachable",
     "node's storage found failing",
@@ -234,6 +247,11 @@ fn no_seed_has_a_wrong_named_snapshot_backup_restore_or_clone() {
 #[test]
 fn no_seed_has_an_owners_filter_hide_a_row() {
     assert_sound(FIRST_FILTER_SEED, FILTER_SEEDS, FILTER_SITUATIONS.iter().copied());
+}
+
+#[test]
+fn no_seed_with_a_family_breaks_a_promise() {
+    assert_sound(FIRST_FAMILY_SEED, FAMILY_SEEDS, FAMILY_SITUATIONS.iter().copied());
 }
 
 #[test]

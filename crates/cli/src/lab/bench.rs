@@ -48,6 +48,9 @@ pub struct Args {
     /// Offer this many payments a second instead, on the same state
     #[arg(long, value_name = "N")]
     rate: Option<u64>,
+    /// Keep `profile` and `history` as stores of their own, and not as one family
+    #[arg(long)]
+    no_family: bool,
     /// Limit the link to storage, which all nodes share, to this much a second each way
     #[arg(long, value_name = "SIZE")]
     link: Option<ByteSize>,
@@ -199,6 +202,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     args.tasks.inspect(|&tasks| scenario.spread(tasks));
     scenario.warm_up = args.warm_up.map_or(scenario.warm_up, Duration::from_secs);
     args.rate.inspect(|&rate| scenario.offer(rate));
+    if args.no_family {
+        scenario.split_family();
+    }
     args.link.inspect(|&link| scenario.limit_link(link));
     args.node_count.map(|count| scenario.share_among(count)).transpose()?;
     if let Some(cache_dir) = args.print_node_args {

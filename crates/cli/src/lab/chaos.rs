@@ -45,6 +45,11 @@ pub struct Args {
     /// Let each task grow to 250 MB, on larger nodes. That needs about 1 GB of disk for each task
     #[arg(long, conflicts_with = "streams")]
     large: bool,
+    // Reaches the members' keys and retentions. Off since it replaces the plain workload. Turn it on as
+    // another run, after a change to expiry or to a store's settings. See journal/families.md.
+    /// Make one store a family, whose members have different retentions
+    #[arg(long, conflicts_with_all = ["streams", "large"])]
+    family: bool,
     /// The most reads and writes a second, of all tasks together
     #[arg(long, default_value = "120000", value_name = "N", value_parser = value_parser!(u64).range(1..))]
     rate: u64,
@@ -90,6 +95,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         workload: match (args.streams, args.large) {
             (true, _) => Workload::Streams,
             (_, true) => Workload::Large,
+            _ if args.family => Workload::Family,
             _ => Workload::Mixed,
         },
         tasks: args.tasks,

@@ -87,6 +87,7 @@ fn manifest_facts(partition: &PartitionId, summary: &ManifestSummary, durable: O
         ("without_log", json!(head.without_log)),
         ("snapshots", json!(summary.snapshots.len())),
         ("retention_ms", json!(head.settings.retention_ms)),
+        ("member_retentions_ms", json!(head.settings.family.to_wire().map(|it| it.retentions_ms))),
         ("prefix", json!(format!("{:?}", head.settings.prefix).to_lowercase())),
         ("stored_bytes", json!(summary.files().map(|file| file.size_bytes).sum::<u64>())),
     ]

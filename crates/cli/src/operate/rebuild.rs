@@ -51,7 +51,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let settings = match args.retention {
         Some(retention) => {
             let prefix = Prefix::from_fields(args.prefix_bytes.unwrap_or(0), args.escaped_prefix);
-            Some(Settings { retention_ms: retention.as_millis().try_into()?, prefix })
+            Some(Settings::new(retention.as_millis().try_into()?, prefix))
         }
         None => None,
     };
@@ -137,7 +137,7 @@ mod tests {
 
     #[test]
     fn a_rebuild_fails_if_an_owner_has_made_the_store_with_other_settings() {
-        let keeping = |retention_ms| Settings { retention_ms, prefix: Prefix::NONE };
+        let keeping = |retention_ms| Settings::new(retention_ms, Prefix::NONE);
         let store = Description { settings: Some(keeping(60).into()), ..Description::default() };
         let check = |given| check_kept(&"job/store/0".parse().unwrap(), &store, (given, None), 0);
         assert!(check(None).is_ok() && check(Some(keeping(60))).is_ok());

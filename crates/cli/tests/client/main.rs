@@ -1,5 +1,6 @@
 //! The client against real nodes, a real log and real object storage.
 
+mod families;
 mod limits;
 mod model;
 mod repair;

@@ -16,6 +16,8 @@ const STEPS: u32 = 12_000;
 /// The name, the retention and the prefix length of each store.
 const STORES: [(&str, Option<u64>, u32); 3] =
     [("plain", None, 0), ("prefixed", None, 1), ("expiring", Some(1500), 1)];
+/// Where a run has a family, all stores but the first are its members.
+const FAMILY: &str = "family";
 const NODE_ARGS: &str = "--flush-size 16KiB --flush-age 200ms --delete-grace 1s --lease 2s";
 
 #[derive(Clone, Default)]
@@ -61,31 +63,47 @@ struct Run {
     now: [Map; 3],
     position: Option<u64>,
     prefetched: Vec<Query>,
+    has_family: bool,
 }
 
-fn specs() -> [StoreSpec; 3] {
-    STORES.map(|(name, retention_ms, prefix_bytes)| {
+fn specs(has_family: bool) -> Vec<StoreSpec> {
+    let mut specs = Vec::from(STORES.map(|(name, retention_ms, prefix_bytes)| {
         let spec = StoreSpec::new(name).prefix_bytes(prefix_bytes);
         retention_ms.map(Duration::from_millis).into_iter().fold(spec, StoreSpec::retention)
-    })
+    }));
+    if has_family {
+        let members = specs.split_off(1);
+        specs.push(StoreSpec::new(FAMILY).prefix_bytes(1).members(members));
+    }
+    specs
 }
 
 impl Run {
-    async fn start(world: World, config: Config, seed: u64) -> Self {
+    async fn start(world: World, config: Config, seed: u64, has_family: bool) -> Self {
         let client = Client::new(config);
-        let task = world.open(&client, &specs()).await;
+        let task = world.open(&client, &specs(has_family)).await;
         let now = STORES.map(|(_, retention_ms, _)| Map { retention_ms, ..Map::default() });
-        let (rng, committed) = (Rng::with_seed(seed), now.clone());
-        Self { world, client, task, rng, committed, now, position: None, prefetched: Vec::new() }
+        let (rng, committed, prefetched) = (Rng::with_seed(seed), now.clone(), Vec::new());
+        Self { world, client, task, rng, committed, now, position: None, prefetched, has_family }
     }
 
+    fn is_member(&self, store: usize) -> bool {
+        self.has_family && store > 0
+    }
+
+    /// A member's key needs a prefix.
     fn key(&mut self) -> Bytes {
+        let key = self.bound();
+        if key.is_empty() && self.has_family { self.key() } else { key }
+    }
+
+    fn bound(&mut self) -> Bytes {
         let len = self.rng.choice([0, 1, 2, 2, 2, 3, 3, 3]).unwrap();
         (0..len).map(|_| self.rng.choice([0, 1, 2, 3, 100, 101, 254, 255]).unwrap()).collect()
     }
 
     fn range(&mut self) -> Range {
-        let (key, other) = (self.key(), self.key());
+        let (key, other) = (self.bound(), self.bound());
         let range = match self.rng.u8(..10) {
             0 => Range::all(),
             1 => Range::between(&key, &other),
@@ -118,6 +136,10 @@ impl Run {
             None => self.task.delete(Store(store), &key, Timestamp(at_ms))?,
         }
         self.now[store].write(key, value, at_ms);
+        if self.is_member(store) {
+            let time_ms = self.now[store].time_ms;
+            self.now[1..].iter_mut().for_each(|member| member.time_ms = time_ms);
+        }
         Ok(())
     }
 
@@ -158,7 +180,12 @@ impl Run {
         self.commit(true).await?;
         let (store, range) = (self.rng.usize(..3), self.range());
         let offset = self.task.offsets(Store(store)).committed;
-        let reader = reader(&self.client, STORES[store].0, offset);
+        let reader = match self.is_member(store) {
+            true => {
+                reader(&self.client, FAMILY, offset).member(&specs(true)[1], STORES[store].0)?
+            }
+            false => reader(&self.client, STORES[store].0, offset),
+        };
         let keys: Vec<_> = (0..20).map(|_| self.key()).collect();
         let (values, scan) = (reader.multi_get(&keys).await?, reader.scan(range.clone()).await?);
         assert_eq!((values.offset, scan.offset), (offset, offset));
@@ -172,7 +199,7 @@ impl Run {
     async fn reopen(&mut self) -> Result<(), Error> {
         self.commit(true).await?;
         (0..5).try_for_each(|_| self.write())?;
-        let new = self.world.open(&self.client, &specs()).await;
+        let new = self.world.open(&self.client, &specs(self.has_family)).await;
         let mut old = std::mem::replace(&mut self.task, new);
         assert!(matches!(old.commit(u64::MAX).await, Err(Error::Fenced(_))));
         assert_eq!(self.task.position(), self.position);
@@ -226,13 +253,15 @@ impl Run {
         }
         self.commit(true).await?;
         self.task.flush().await?;
-        for ((name, ..), map) in STORES.iter().zip(&self.committed) {
+        let mut partitions = BTreeMap::<_, usize>::new();
+        for (store, map) in self.committed.iter().enumerate() {
+            let name = if self.is_member(store) { FAMILY } else { STORES[store].0 };
+            *partitions.entry(name).or_default() += map.range(&Range::all()).len();
+        }
+        for (name, rows) in partitions {
             // With room for few keys, so that it takes several passes.
             let verified = self.client.verify(&partition(name), &self.world.log, 16 << 10).await?;
-            assert_eq!(
-                (verified.rows as usize, verified.compared),
-                (map.range(&Range::all()).len(), true)
-            );
+            assert_eq!((verified.rows as usize, verified.compared), (rows, true));
         }
         Ok(())
     }
@@ -242,7 +271,7 @@ impl Run {
 async fn random_operations_agree_with_a_map_on_two_nodes() {
     let world = World::start(2, NODE_ARGS).await;
     let config = Config { send_bytes: 2000, ..world.config() };
-    Run::start(world, config, 1).await.finish().await.unwrap();
+    Run::start(world, config, 1, false).await.finish().await.unwrap();
 }
 
 #[tokio::test]
@@ -250,5 +279,12 @@ async fn random_operations_agree_with_a_map_with_little_memory_and_no_log_epochs
     let mut world = World::start(1, NODE_ARGS).await;
     world.log = world.log.without_epochs();
     let config = Config { cache_bytes: 20_000, tail_bytes: 50_000, ..world.config() };
-    Run::start(world, config, 2).await.finish().await.unwrap();
+    Run::start(world, config, 2, false).await.finish().await.unwrap();
+}
+
+#[tokio::test]
+async fn random_operations_on_the_members_of_a_family_agree_with_a_map() {
+    let world = World::start(2, NODE_ARGS).await;
+    let config = Config { cache_bytes: 200_000, send_bytes: 2000, ..world.config() };
+    Run::start(world, config, 3, true).await.finish().await.unwrap();
 }

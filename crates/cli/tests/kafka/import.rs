@@ -147,7 +147,7 @@ pub async fn each_kind_is_found_filled_verified_and_rebuilt(world: &World) {
         [("seen.window", 3_600_001, 2), ("visits.session", 5_400_000, 3)]
     {
         let settings = world.client.describe(&partition("kinds", store)).await.unwrap().settings;
-        assert_eq!(settings, Some(Settings { retention_ms, prefix: Prefix::Escaped }.into()));
+        assert_eq!(settings, Some(Settings::new(retention_ms, Prefix::Escaped).into()));
         world.succeed("verify kinds", &format!("kinds/{store}/0 ok: {rows} rows")).await;
     }
     assert_eq!(world.stored(&partition("kinds", "cards")).await, writers[0].rows);

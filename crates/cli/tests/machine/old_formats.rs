@@ -17,7 +17,7 @@ use futures::StreamExt;
 use tempfile::TempDir;
 use tidemark_client::{
     Client, Error, Offset, PartitionId, Range, Reader, SnapshotId, SnapshotUpdate, Store,
-    StoreSpec, Task, Timestamp,
+    StoreSpec, Task, TaskId, Timestamp,
 };
 use tidemark_env::Env;
 use tidemark_harness::{BUCKET, Cluster, ClusterSpec, Process};
@@ -215,6 +215,20 @@ async fn a_bucket_keeps_its_format_until_an_operator_raises_it() {
     assert_eq!(run(&["raise-format"]), "the cluster's format is 4 already\n");
     assert!(run(&["status"]).contains("The cluster has format 4.\n"));
     job::check(&address, Offset(0), ROWS).await;
+}
+
+#[tokio::test]
+async fn a_family_is_refused_until_the_format_is_raised_to_4() {
+    let dir = TempDir::new().unwrap();
+    let mut cluster = restore(&fixtures().join("format-3"), &dir).await;
+    let client = client(&cluster.add_node().await.unwrap().address().to_string());
+    let log = Arc::new(LogClient::new([cluster.logs[0].address().to_string()]));
+    let specs = [StoreSpec::new("cards").prefix_bytes(1).members([StoreSpec::new("profile")])];
+    let open = || client.open(TaskId::new("new", 0).unwrap(), log.clone(), &specs);
+    let why = open().await.err().unwrap().to_string();
+    assert!(why.contains("a family needs format 4") && why.contains("raise-format"), "{why}");
+    operate(&cluster, "raise-format --yes").await;
+    open().await.unwrap();
 }
 
 #[tokio::test]

@@ -160,7 +160,7 @@ pub(super) fn open_as_it_is(
 ) -> wire::Open {
     wire::Open {
         partition: Some(partition.to_wire()),
-        settings: store.settings,
+        settings: store.settings.clone(),
         changelog_id: store.changelog_id.clone(),
         log_start: extent.start().0,
         log_end: extent.end.0,
@@ -210,5 +210,5 @@ async fn check_set_aside(
 
 /// Whether it is an import of rows that expire.
 pub(super) fn may_fall_behind(store: &wire::Description) -> bool {
-    !store.owned && store.settings.is_some_and(|settings| settings.retention_ms > 0)
+    !store.owned && store.settings.as_ref().is_some_and(|settings| settings.retention_ms > 0)
 }

@@ -9,7 +9,7 @@ use futures::TryStreamExt;
 use tidemark_protocol::{Offset, PartitionId, Timestamp, wire};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::verify::{Scope, row_hash};
+use super::verify::{HashedRow, Scope, row_hash};
 use crate::checkpoint::wall_clock;
 use crate::constants::{LOG_END_CHECKS, MAX_SUSPECT_KEYS};
 use crate::log_checks::KeyShare;
@@ -41,10 +41,7 @@ enum Logged {
     /// There is none, and the log may have lost it.
     Unknown,
     Delete,
-    Put {
-        hash: u64,
-        written: Timestamp,
-    },
+    Put(HashedRow),
 }
 
 impl KeyComparison<'_> {
@@ -118,7 +115,7 @@ impl KeyComparison<'_> {
                 let stored = share.keys.get(&key).and_then(|sides| sides.stored);
                 match record.value.filter(|_| scope.has(record.key)) {
                     Some(value) => {
-                        let logged = Logged::Put { hash: row_hash(key, value), written: time };
+                        let logged = Logged::Put(scope.hashed(key, record.key, value, time));
                         share.insert(key, Sides { stored, logged });
                     }
                     None if stored.is_some() => {
@@ -130,10 +127,8 @@ impl KeyComparison<'_> {
             from = segment.end;
         }
         share.keys.retain(|_, sides| match sides.logged {
-            Logged::Put { written, .. } if scope.settings.expired(written, time) => {
-                sides.stored.is_some()
-            }
-            Logged::Put { hash, .. } => sides.stored != Some(hash),
+            Logged::Put(row) if row.has_expired(time) => sides.stored.is_some(),
+            Logged::Put(row) => sides.stored != Some(row.hash),
             _ => true,
         });
         Ok(())

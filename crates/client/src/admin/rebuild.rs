@@ -110,7 +110,7 @@ impl Client {
             )));
         };
         let own = found.as_ref().filter(|found| found.exists || found.can_be_put_back);
-        let own = own.map(|found| found.settings.unwrap_or_default().into());
+        let own = own.map(|found| found.settings.clone().unwrap_or_default().into());
         let settings = settings.or(own).ok_or_else(|| {
             Error::Invalid(format!("{partition} cannot tell its settings, so they must be given"))
         })?;
@@ -205,7 +205,7 @@ async fn may_log_stream_time(
     settings: Settings,
     was_compacted: bool,
 ) -> Result<bool, Error> {
-    Ok(settings.retention_ms != 0
+    Ok(settings.expires()
         && log.key_time(partition).await?.is_none()
         && (was_compacted || log.delete_retention(partition).await?.is_some()))
 }

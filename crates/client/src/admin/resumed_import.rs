@@ -52,7 +52,7 @@ impl Client {
                 (true, false) => return Ok(None),
             }
         }
-        let settings = store.settings.unwrap_or_default().into();
+        let settings = store.settings.clone().unwrap_or_default().into();
         let target = Target::of_owner(log, partition.clone(), settings, extent.clone()).await?;
         let proof = Proof::Accept(wire::Accept { epoch: store.epoch, offset: store.applied });
         match target.open(&self.0, proof).await {

@@ -22,7 +22,8 @@ impl Client {
         if log.is_untrimmed(partition, extent).await? {
             return Ok(());
         }
-        let (start, next) = (extent.intact_from, (store.settings.unwrap_or_default().into(), None));
+        let (start, next) =
+            (extent.intact_from, (store.settings.clone().unwrap_or_default().into(), None));
         let mut search = UnloggedKeys::new(&self.0, log, (partition, store), start, next);
         // The log may have lost the records of rows that are not durable yet.
         search.reader =

@@ -3,12 +3,12 @@
 use std::hash::{BuildHasher, Hasher};
 
 use foldhash::fast::FixedState;
-use tidemark_protocol::{KeyRangeRef, Prefix};
+use tidemark_protocol::{KeyRangeRef, RangePrefix};
 
 /// One store's hash function.
 #[derive(Clone, Copy)]
 pub(crate) struct KeyHasher {
-    pub(crate) prefix: Prefix,
+    pub(crate) prefix: RangePrefix,
     seed: u64,
 }
 
@@ -21,7 +21,7 @@ pub(crate) struct Hashes {
 }
 
 impl KeyHasher {
-    pub(crate) fn new(prefix: Prefix, seed: u64) -> Self {
+    pub(crate) fn new(prefix: RangePrefix, seed: u64) -> Self {
         Self { prefix, seed }
     }
 

@@ -53,29 +53,45 @@ pub(crate) struct Expiry {
 }
 
 impl Expiry {
-    /// Whether a row that was `written` then has expired.
-    pub(crate) fn hides(self, written: Timestamp) -> bool {
-        self.settings.expired(written, self.now)
+    /// Whether the row of `key` that was `written` then has expired.
+    #[inline]
+    pub(crate) fn hides(&self, key: &[u8], written: Timestamp) -> bool {
+        self.settings.expired(key, written, self.now)
     }
 
     /// Whether it has even if the open transaction aborts.
-    pub(crate) fn hides_for_good(self, written: Timestamp) -> bool {
-        self.settings.expired(written, self.settled)
+    #[inline]
+    pub(crate) fn hides_for_good(&self, key: &[u8], written: Timestamp) -> bool {
+        self.settings.expired(key, written, self.settled)
     }
 
-    pub(crate) fn is_live(self, row: &Record<'_>) -> bool {
-        row.value.is_some() && !self.hides(row.timestamp)
+    /// The same, for a row of whatever key.
+    #[inline]
+    pub(crate) fn hides_all_for_good(&self, written: Timestamp) -> bool {
+        self.settings.all_expired(written, self.settled)
     }
 
-    pub(crate) fn add_if_live(self, row: Record<'_>, rows: &mut impl RowSink) {
+    #[inline]
+    pub(crate) fn is_live(&self, row: &Record<'_>) -> bool {
+        row.value.is_some() && !self.hides(row.key, row.timestamp)
+    }
+
+    /// As the answer to a get, which has no key.
+    pub(crate) fn add_value_if_live(&self, row: Record<'_>, rows: &mut impl RowSink) {
+        if let Some(value) = row.value.filter(|_| self.is_live(&row)) {
+            rows.push(&[], value);
+        }
+    }
+
+    pub(crate) fn add_if_live(&self, row: Record<'_>, rows: &mut impl RowSink) {
         if let Some(value) = row.value.filter(|_| self.is_live(&row)) {
             rows.push(row.key, value);
         }
     }
 
     /// Whether only a new write can bring its key back.
-    pub(crate) fn is_dead(self, row: &Record<'_>) -> bool {
-        row.value.is_none() || self.hides_for_good(row.timestamp)
+    pub(crate) fn is_dead(&self, row: &Record<'_>) -> bool {
+        row.value.is_none() || self.hides_for_good(row.key, row.timestamp)
     }
 }
 
@@ -154,8 +170,12 @@ impl StoreCache {
 
     /// For a store that has had none. All its spans were ordered, with a filter that lets every key pass, and stay so.
     pub(crate) fn set_prefix(&mut self, prefix: Prefix) {
-        assert_eq!(self.hasher().prefix, Prefix::NONE, "spans would be lost in the hash table");
-        self.index.hasher.prefix = prefix;
+        assert_eq!(
+            self.hasher().prefix,
+            Prefix::NONE.into(),
+            "spans would be lost in the hash table"
+        );
+        self.index.hasher.prefix = prefix.into();
     }
 
     /// See [`Swept::sweep`].

@@ -50,6 +50,11 @@ impl Slot {
         Self { place, written: Timestamp(u64::from_le_bytes(written)) }
     }
 
+    #[inline]
+    fn key_in(self, page: &[u8]) -> &[u8] {
+        &page[self.place.at..][..self.place.key_bytes]
+    }
+
     /// What its row takes of a page.
     pub(super) fn size_bytes(self) -> usize {
         SLOT_BYTES + self.place.key_bytes + self.place.value_bytes
@@ -170,8 +175,12 @@ impl SlottedPage {
 
     #[inline]
     pub(super) fn key(&self, index: usize) -> &[u8] {
-        let Place { at, key_bytes, .. } = self.slot(index).place;
-        &self.bytes[at..][..key_bytes]
+        self.key_at(self.slot(index))
+    }
+
+    #[inline]
+    pub(super) fn key_at(&self, slot: Slot) -> &[u8] {
+        slot.key_in(&self.bytes)
     }
 
     pub(super) fn rows(&self, indexes: Range<usize>) -> impl Iterator<Item = Record<'_>> + Clone {
@@ -233,14 +242,15 @@ impl SlottedPage {
     }
 
     /// Removes the rows at `indexes` that `leave`.
-    pub(super) fn remove(&mut self, indexes: Range<usize>, leaves: impl Fn(Slot) -> bool) {
-        let Some(first) = self.slots(indexes.clone()).position(&leaves) else { return };
+    pub(super) fn remove(&mut self, indexes: Range<usize>, leaves: impl Fn(&[u8], Slot) -> bool) {
+        let first = self.slots(indexes.clone()).position(|slot| leaves(self.key_at(slot), slot));
+        let Some(first) = first else { return };
         let (mut kept_at, end_at) =
             (self.slot_at(indexes.start + first), self.slot_at(indexes.end));
         let bytes = Arc::make_mut(&mut self.bytes);
         for at in (kept_at..end_at).step_by(SLOT_BYTES) {
             let slot = Slot::unpack(bytes[at..].first_chunk().expect("a slot starts here"));
-            if leaves(slot) {
+            if leaves(slot.key_in(bytes), slot) {
                 self.live_bytes -= slot.size_bytes() as u32;
             } else {
                 bytes.copy_within(at..at + SLOT_BYTES, kept_at);

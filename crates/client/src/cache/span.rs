@@ -132,7 +132,7 @@ impl Span {
         let found = self.search(key);
         let slot = found.ok().map(|index| self.page.slot(index));
         self.note_read(found.unwrap_or_else(|index| index), slot.map_or(0, Slot::size_bytes));
-        if let Some(Slot { place, .. }) = slot.filter(|slot| !expiry.hides(slot.written)) {
+        if let Some(Slot { place, .. }) = slot.filter(|slot| !expiry.hides(key, slot.written)) {
             let value = Place { at: place.at + place.key_bytes, key_bytes: 0, ..place };
             self.page.answer(std::iter::once(value), 1, rows);
         }
@@ -150,7 +150,8 @@ impl Span {
         let low = self.rows_below(start).min(high);
         let (before, mut passed, mut size_bytes) = (rows.count(), 0, 0);
         let slots = direction.arrange(self.page.slots(low..high)).inspect(|_| passed += 1);
-        let live = slots.filter(|slot| !expiry.hides(slot.written)).take(limit).map(|it| it.place);
+        let is_live = |slot: &Slot| !expiry.hides(self.page.key_at(*slot), slot.written);
+        let live = slots.filter(is_live).take(limit).map(|it| it.place);
         let live = live.inspect(|place| size_bytes += place.key_bytes + place.value_bytes);
         self.page.answer(live, limit.min(high - low), rows);
         let found = rows.count() - before;
@@ -168,7 +169,7 @@ impl Span {
 
     fn remove_dead_rows(&mut self, indexes: Range<usize>, expiry: Expiry) {
         let len_before = self.page.len();
-        self.page.remove(indexes, |slot| expiry.hides_for_good(slot.written));
+        self.page.remove(indexes, |key, slot| expiry.hides_for_good(key, slot.written));
         if self.page.len() < len_before {
             self.unread = 0;
             self.shrink_if_sparse();
@@ -178,7 +179,7 @@ impl Span {
     /// Applies a put or a delete of a key that it contains, and says whether it had no row of that.
     pub(super) fn write(&mut self, row: &Record<'_>, expiry: Expiry, is_scarce: bool) -> bool {
         // It is about to be packed again, which need not keep what has expired.
-        if !self.page.has_room_for(row) && expiry.settings.retention_ms > 0 {
+        if !self.page.has_room_for(row) && expiry.settings.expires() {
             self.remove_dead_rows(0..self.page.len(), expiry);
         }
         let found = self.search(row.key);
@@ -186,7 +187,7 @@ impl Span {
             if row.value.is_some() && self.page.overwrite(index, row) {
                 return false;
             }
-            self.page.remove(index..index + 1, |_| true);
+            self.page.remove(index..index + 1, |_, _| true);
         }
         match row.value {
             Some(_) => self.insert(found.unwrap_or_else(|index| index), row, is_scarce),

@@ -55,7 +55,7 @@ pub(crate) async fn lacks_delete(
     }
     tracing::info!(%partition, "log compaction has passed the store, so their keys are compared");
     let store = client.describe_from_memory(partition).await?;
-    let next = (store.settings.unwrap_or_default().into(), None);
+    let next = (store.settings.clone().unwrap_or_default().into(), None);
     Ok(!has_all_keys(client, log, (partition, &store), Offset::ZERO, next).await?
         && log.extent(partition).await?.start() == Offset::ZERO)
 }
@@ -138,7 +138,7 @@ impl<'a> UnloggedKeys<'a> {
             }
             from = segment.end;
         }
-        let has_expired = |time| self.settings.expired(time, self.stream_time);
+        let has_expired = |time| self.settings.all_expired(time, self.stream_time);
         unlogged.keys.retain(|_, time| !time.is_some_and(has_expired));
         Ok(())
     }

@@ -29,7 +29,7 @@ pub(crate) async fn store_time(
     let extent = log.extent(partition).await?;
     let exists = store.exists && store.changelog_id == extent.id.bytes();
     let settings = if exists { store.settings.map(Settings::from) } else { settings };
-    if settings.is_some_and(|it| it.retention_ms == 0) || extent.end == Offset::ZERO {
+    if settings.is_some_and(|it| !it.expires()) || extent.end == Offset::ZERO {
         return Ok(StoreTime::default());
     }
     let was_compacted =

@@ -7,7 +7,7 @@ use tidemark_protocol::wire::{self, open::Start};
 use tidemark_protocol::{ChangelogId, Format, Offset, Records, SnapshotId, TaskId};
 
 use super::committer::start_committer;
-use super::open::{IfDropped, OpenTask, open_without_log_epoch, store_names};
+use super::open::{IfDropped, OpenTask, checked_settings, open_without_log_epoch, store_names};
 use super::{Target, start_senders};
 use crate::owner_state::Owner;
 use crate::shared::Shared;
@@ -19,9 +19,11 @@ pub(crate) async fn open_without_log(
     stores: &[(StoreSpec, Option<SnapshotId>)],
 ) -> Result<OpenTask, Error> {
     let names = store_names(stores.iter().map(|(spec, _)| spec))?;
-    let target = |(name, (spec, snapshot)): (_, &(StoreSpec, Option<SnapshotId>))| Target {
+    let specs = Vec::from_iter(stores.iter().map(|(spec, _)| spec));
+    let settings = checked_settings(client, &task, specs.into_iter().zip(&names)).await?;
+    let target = |((name, settings), (_, snapshot)): (_, &(_, Option<SnapshotId>))| Target {
         id: task.partition(name),
-        settings: spec.settings,
+        settings,
         extent: Extent {
             id: ChangelogId::default(),
             intact_from: Offset::ZERO,
@@ -36,7 +38,7 @@ pub(crate) async fn open_without_log(
             snapshot.map_or(Start::Empty(wire::Done {}), |id| Start::Snapshot(id.number())),
         ),
     };
-    let targets = Vec::from_iter(names.into_iter().zip(stores).map(target));
+    let targets = Vec::from_iter(names.into_iter().zip(settings).zip(stores).map(target));
     // A node of format 1 may not know the request's fields, and would open the store as it is.
     client.require_format(&targets[0].id, Format::V2, "a store without a log").await?;
     let mut counter = Counter::default();

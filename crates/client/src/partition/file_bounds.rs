@@ -30,7 +30,7 @@ impl FileBounds {
     }
 
     fn have_expired(&self, expiry: Expiry) -> bool {
-        expiry.hides_for_good(self.newest)
+        expiry.hides_all_for_good(self.newest)
     }
 
     /// Whether no file has `key`, or any later key of its `range`.

@@ -89,7 +89,7 @@ impl Partition {
             filter: KeyFilter::new(budget.clone()),
             cache: StoreCache::new(
                 budget,
-                KeyHasher::new(settings.prefix, seed),
+                KeyHasher::new(settings.range_prefix(), seed),
                 durable == Offset::ZERO,
             ),
             file_bounds: None,
@@ -291,7 +291,7 @@ impl Partition {
         }
         if let Some(row) = self.overlay.get(key, hashes) {
             self.cache.learn_row(row, hashes.key);
-            expiry.add_if_live(Record { key: &[], ..row }, rows);
+            expiry.add_value_if_live(row, rows);
             return true;
         }
         self.file_bounds.as_ref().is_some_and(|bounds| bounds.exclude(key, None, expiry))
@@ -345,7 +345,7 @@ impl Partition {
             self.cache.learn_row(Record { key, ..row }, self.cache.hasher().of_key(key).key);
         }
         if let Some(rows) = rows {
-            self.expiry().add_if_live(Record { key: &[], ..row }, rows);
+            self.expiry().add_value_if_live(Record { key, ..row }, rows);
         }
     }
 

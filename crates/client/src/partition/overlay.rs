@@ -277,7 +277,7 @@ impl Overlay {
     }
 
     /// The newest record of each key of `range`, which is not empty, whatever its limit. Those that
-    /// have expired for good are left out: so have the rows that they hide.
+    /// have expired for good, whatever their keys, are left out: so have the rows that they hide.
     pub(super) fn range<'a>(
         &'a mut self,
         range: RangeRef<'_>,
@@ -285,7 +285,8 @@ impl Overlay {
         settings: Settings,
     ) -> impl Iterator<Item = Record<'a>> + use<'a> {
         let (batches, settled) = (&self.batches, self.undo.time);
-        let is_unexpired = move |handle: &RecordHandle| !settings.expired(handle.written, settled);
+        let is_unexpired =
+            move |handle: &RecordHandle| !settings.all_expired(handle.written, settled);
         self.index.range(range, prefix, batches, is_unexpired).map(|handle| batches.row(handle))
     }
 

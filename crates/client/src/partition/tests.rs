@@ -34,7 +34,9 @@ impl Model {
         let mut rows = range
             .direction
             .arrange(self.rows.iter())
-            .filter(|(key, (_, at))| range.keys.contains(key) && !settings.expired(*at, self.time))
+            .filter(|(key, (_, at))| {
+                range.keys.contains(key) && !settings.expired(key, *at, self.time)
+            })
             .map(|(key, (value, at))| wire::Row {
                 key: key.clone().into(),
                 value: value.clone(),
@@ -47,7 +49,7 @@ impl Model {
 
     /// As tight as they can be.
     fn bounds(&self, offset: Offset, settings: Settings) -> wire::FileBounds {
-        let rows = self.rows.iter().filter(|(_, (_, at))| !settings.expired(*at, self.time));
+        let rows = self.rows.iter().filter(|(key, (_, at))| !settings.expired(key, *at, self.time));
         let prefix =
             if settings.prefix == Prefix::NONE { Prefix::Bytes(2) } else { settings.prefix };
         let suffixes = rows.clone().filter_map(|(key, _)| {
@@ -67,7 +69,7 @@ impl Model {
     }
 
     fn lookup(&self, settings: Settings, key: &[u8]) -> wire::Lookup {
-        let row = self.rows.get(key).filter(|(_, at)| !settings.expired(*at, self.time));
+        let row = self.rows.get(key).filter(|(_, at)| !settings.expired(key, *at, self.time));
         row.map(|(value, at)| wire::Lookup { value: Some(value.clone()), written_ms: at.0 })
             .unwrap_or_default()
     }
@@ -385,8 +387,20 @@ proptest! {
         opened_at in 0..2u64,
     ) {
         let budget = Arc::new(Budget::new(cache_bytes));
-        play(Rig::opened_at(Offset(opened_at), Settings { retention_ms, prefix }, &budget), steps);
+        play(Rig::opened_at(Offset(opened_at), Settings::new(retention_ms, prefix), &budget), steps);
         assert_eq!(budget.used_bytes(), 0);
+    }
+
+    #[test]
+    fn every_read_agrees_with_a_map_when_rows_expire_by_their_tags(
+        steps in prop::collection::vec(step(), 0..600),
+        retentions_ms in prop::collection::vec(prop::sample::select(vec![0, 10, 60]), 2..=4),
+        cache_bytes in prop::sample::select(vec![0, 700, 3000, 1 << 20]),
+        opened_at in 0..2u64,
+    ) {
+        let family = tidemark_protocol::Family::new(retentions_ms.into_iter().map(|ms| ("member", ms)));
+        let settings = Settings::of_family(Prefix::Bytes(1), family.unwrap()).unwrap();
+        play(Rig::opened_at(Offset(opened_at), settings, &Arc::new(Budget::new(cache_bytes))), steps);
     }
 
     #[test]
@@ -398,7 +412,7 @@ proptest! {
         opened_at in 0..2u64,
     ) {
         let budget = Arc::new(Budget::new(cache_bytes));
-        let rig = Rig::opened_at(Offset(opened_at), Settings { retention_ms, prefix }, &budget);
+        let rig = Rig::opened_at(Offset(opened_at), Settings::new(retention_ms, prefix), &budget);
         play(Rig { value_words: [100, 400, 1000], ..rig }, steps);
         assert_eq!(budget.used_bytes(), 0);
     }
@@ -410,7 +424,7 @@ proptest! {
         cache_bytes in prop::sample::select(vec![0, 700, 3000, 1 << 20]),
     ) {
         steps.iter_mut().for_each(escape);
-        play(Rig::new(Settings { retention_ms, prefix: Prefix::Escaped }, cache_bytes), steps);
+        play(Rig::new(Settings::new(retention_ms, Prefix::Escaped), cache_bytes), steps);
     }
 }
 
@@ -419,11 +433,11 @@ fn scattered(number: u32) -> [u8; 4] {
     number.reverse_bits().to_be_bytes()
 }
 
-const PREFIXED: Settings = Settings { retention_ms: 0, prefix: Prefix::Bytes(1) };
+const PREFIXED: Settings = Settings::new(0, Prefix::Bytes(1));
 
 #[test]
 fn two_prefixes_with_one_hash_keep_their_own_rows_and_both_stay_known() {
-    let mut rig = Rig::new(Settings { retention_ms: 0, prefix: Prefix::Bytes(4) }, 1 << 20);
+    let mut rig = Rig::new(Settings::new(0, Prefix::Bytes(4)), 1 << 20);
     let (hasher, mut by_hash) = (rig.partition().cache.hasher(), BTreeMap::new());
     let collide = |it: [u8; 4]| Some([by_hash.insert(hasher.of_key(&it).prefix, it)?, it]);
     let prefixes = (0..).map(scattered).find_map(collide).unwrap();
@@ -548,7 +562,7 @@ fn what_was_known_and_written_before_a_prefix_is_guessed_stays_right() {
             _ => {}
         }
     }
-    assert_eq!(rig.partition().cache.hasher().prefix, Prefix::Bytes(1));
+    assert_eq!(rig.partition().cache.hasher().prefix, Prefix::Bytes(1).into());
     assert!(!rig.partition().needs_prefix);
     rig.check(&Query::Range(Store(0), Range::all()), 1);
 }

@@ -112,7 +112,7 @@ impl HealthTracker {
                 .as_ref()
                 .is_some_and(|at| state.followers.get(at).is_none_or(|it| !it.caught_up));
             let (applied, durable) = (state.offsets.applied(), state.offsets.durable());
-            let stream_time = (applied.settings.retention_ms != 0).then_some(applied.stream_time);
+            let stream_time = applied.settings.expires().then_some(applied.stream_time);
             let is_flushing = state.schedule.is_flushing();
             (
                 applied.offset,
@@ -146,7 +146,7 @@ impl HealthTracker {
             blocked_ms: age_ms(backlog.blocked_since).unwrap_or(0),
             flushing_ms: age_ms(observed.flushing.map(|(_, since)| since)).unwrap_or(0),
             cold_ms: age_ms(observed.cold_since).unwrap_or(0),
-            retention_ms: view.meta().settings.retention_ms,
+            retention_ms: view.meta().settings.shortest_retention_ms(),
             stream_time_ms: stream_time.unwrap_or_default().0,
             replay_idle_ms: age_ms(observed.replaying.map(|(_, since)| since)).unwrap_or(0),
         };

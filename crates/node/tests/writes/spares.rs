@@ -172,7 +172,12 @@ async fn later_rows_are_kept_though_the_copy_is_from_before_a_change_of_retentio
     let copy = rig.storage.get(MANIFEST).await.unwrap().bytes;
     rig.drop_store(1).await;
     let settings = Some(wire::Settings { retention_ms: 1000, ..Default::default() });
-    let open = |log_start| wire::Open { settings, log_start, log_end: 2, ..Default::default() };
+    let open = |log_start| wire::Open {
+        settings: settings.clone(),
+        log_start,
+        log_end: 2,
+        ..Default::default()
+    };
     let epoch = rig.open_with(3, open(0)).await.unwrap().epoch;
     rig.append(segment(epoch, 0, 2, &["a", "b"], 1)).await;
     rig.open_with(4, open(0)).await.unwrap();

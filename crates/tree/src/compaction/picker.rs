@@ -40,7 +40,8 @@ pub fn choose(
     let total = |of: fn(&RunShape) -> u64| runs.iter().map(of).fold(0, u64::saturating_add);
     let dies_of_age = settings.retention_ms != 0 && !is_overwritten(runs);
 
-    let has_dead_rows = |run: &RunShape| run.tombstones > 0 || settings.expired(run.oldest, now);
+    let has_dead_rows =
+        |run: &RunShape| run.tombstones > 0 || settings.any_expired(run.oldest, now);
     if busy == 0 && stats.pays_for_purge(total(|run| run.rows)) && runs.iter().any(has_dead_rows) {
         // The young runs have the tombstones, so they cannot be left out. Compacted first, they
         // take one run slot.
@@ -148,7 +149,7 @@ fn shorten(start: usize, weights: &[f64], intake: f64) -> Range<usize> {
 
 /// An estimate, which assumes that the rows were written at an even rate.
 fn expired_bytes(run: &RunShape, settings: TreeSettings, now: Timestamp) -> f64 {
-    if !settings.expired(run.oldest, now) {
+    if !settings.all_expired(run.oldest, now) {
         return 0.0;
     }
     let expired_ms = (settings.oldest_live(now).0 - run.oldest.0) as f64;

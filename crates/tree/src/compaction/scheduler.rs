@@ -146,7 +146,7 @@ impl CompactionScheduler {
         let mut state = self.state.lock();
         let (version, now) = (self.manifest.version(), meta.stream_time);
         // The flush's commit is going to drop these.
-        let is_gone = |run: &&Arc<Run>| meta.tree_settings().expired(run.shape.newest, now);
+        let is_gone = |run: &&Arc<Run>| meta.tree_settings().all_expired(run.shape.newest, now);
         let runs = &version.runs[version.runs.iter().take_while(is_gone).count()..];
         let bytes = state.stats.run_bytes(record_bytes);
         let busy = state.busy(runs);

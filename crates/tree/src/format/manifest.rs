@@ -254,11 +254,20 @@ impl Manifest {
 
     /// The lowest format that has all the fields that it uses. A node that would drop one refuses it.
     fn format(&self) -> Format {
-        if !self.kept.snapshots.list().is_empty() || self.rewound != FlushId::default() {
-            return Format::V2;
+        let (kept, snapshots) = (self.kept.predecessor.iter(), self.kept.snapshots.list());
+        let metas = self.meta.iter().chain(kept.map(|it| &it.meta));
+        let format =
+            metas.chain(snapshots.iter().map(|it| &it.meta)).map(PartitionMeta::format).max();
+        match format.unwrap_or_default() {
+            // A node of format 2 may drop what format 3 adds, so that it can restore such a backup.
+            format
+                if format < Format::V4
+                    && (!snapshots.is_empty() || self.rewound != FlushId::default()) =>
+            {
+                Format::V2
+            }
+            format => format,
         }
-        let kept = self.kept.predecessor.iter().map(|it| &it.meta);
-        self.meta.iter().chain(kept).map(PartitionMeta::format).max().unwrap_or_default()
     }
 
     pub fn encode(self, partition: &PartitionId, nonce: u64) -> Bytes {

@@ -24,7 +24,7 @@ pub struct PartitionMeta {
     pub owned: bool,
     /// The log that the rows came from.
     pub changelog: ChangelogId,
-    /// Retention and prefix.
+    /// Retention, prefix and members.
     pub settings: Settings,
     /// The durable offset.
     pub offset: Offset,
@@ -100,7 +100,7 @@ impl PartitionMeta {
             log_epoch: _,
             owned: _,
             changelog: _,
-            settings: Settings { retention_ms: _, prefix: _ },
+            settings: Settings { retention_ms: _, prefix: _, family },
             offset: _,
             log_start: _,
             // An earlier release drops it. The store then counts as whole only from its `log_start`.
@@ -123,6 +123,9 @@ impl PartitionMeta {
             has_streams_rows,
             ref topology,
         } = *self;
+        if !family.is_none() {
+            return Format::V4;
+        }
         if catch_up_end > Offset::ZERO || !topology.is_empty() {
             return Format::V3;
         }
@@ -148,8 +151,7 @@ impl PartitionMeta {
     }
 
     pub(crate) fn tree_settings(&self) -> TreeSettings {
-        let Settings { retention_ms, prefix } = self.settings;
-        TreeSettings { retention_ms, prefix, expired_before: self.expired_before }
+        TreeSettings { store: self.settings, expired_before: self.expired_before }
     }
 
     /// See [`PartitionMeta::ready_at`].
@@ -177,7 +179,7 @@ impl PartitionMeta {
             self.ceiling.is_none_or(|own| own.max >= ceiling.max && own.end <= ceiling.end);
         self.ceiling == Some(ceiling)
             || self.stream_time <= ceiling.max
-                && (is_as_high || self.settings.expired(ceiling.max, present.stream_time))
+                && (is_as_high || self.settings.all_expired(ceiling.max, present.stream_time))
     }
 
     /// How far its log may be trimmed. The rows of an unfinished replay do not count, since another drop gives them up.

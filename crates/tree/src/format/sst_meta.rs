@@ -6,6 +6,9 @@ use tidemark_protocol::{Generation, Prefix, Timestamp};
 use super::abbreviated_key;
 use super::tree_settings::TreeSettings;
 
+/// The bounds of no suffixes at all.
+pub const NO_SUFFIXES: [u64; 2] = [u64::MAX, 0];
+
 /// A file's name within its partition. It is never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SstId {
@@ -87,6 +90,10 @@ pub struct SstMeta {
     /// The stored size of its largest row, if that is too large to share a block. Older SSTs have 0.
     #[prost(uint32, tag = 15)]
     pub largest_row_bytes: u32,
+    /// Only in a family. For each tag, the lowest and the highest [`abbreviated_key::suffix`] after it. A tag
+    /// without rows has [`NO_SUFFIXES`].
+    #[prost(uint64, repeated, tag = 24)]
+    pub member_suffixes: Vec<u64>,
 }
 
 impl SstMeta {
@@ -127,8 +134,15 @@ impl SstMeta {
     }
 
     pub fn may_hold(&self, key: &[u8]) -> bool {
-        let suffixes = self.lowest_suffix..=self.highest_suffix;
-        let fits = |prefix: &[u8]| suffixes.contains(&abbreviated_key::suffix(key, prefix.len()));
+        let is_within = |[lowest, highest]: [u64; 2], start| {
+            (lowest..=highest).contains(&abbreviated_key::suffix(key, start))
+        };
+        let members = self.member_suffixes.as_chunks().0;
+        let fits = |prefix: &[u8]| {
+            let member = key.get(prefix.len()).and_then(|&tag| members.get(usize::from(tag)));
+            is_within([self.lowest_suffix, self.highest_suffix], prefix.len())
+                && member.is_none_or(|&bounds| is_within(bounds, prefix.len() + 1))
+        };
         self.prefix_of(key).is_none_or(fits)
             && (&self.first[..]..=&self.last[..]).contains(&abbreviated_key::clip(key))
     }
@@ -136,6 +150,6 @@ impl SstMeta {
     /// Whether every row has expired. Stream time never falls, so whatever these rows hide in older
     /// runs has expired too, and the file can be ignored.
     pub fn expired(&self, settings: TreeSettings, now: Timestamp) -> bool {
-        settings.expired(Timestamp(self.newest), now)
+        settings.all_expired(Timestamp(self.newest), now)
     }
 }

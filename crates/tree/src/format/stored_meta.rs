@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use prost::Message;
 use tidemark_protocol::{
-    Ceiling, ChangelogId, Epoch, Incarnation, LogEpoch, Offset, Prefix, Settings, SnapshotId,
-    Timestamp, wire,
+    Ceiling, ChangelogId, Epoch, Incarnation, LogEpoch, Offset, Settings, SnapshotId, Timestamp,
+    wire,
 };
 
 use super::manifest::MALFORMED;
@@ -73,6 +73,8 @@ pub(super) struct StoredMeta {
     copied_back_at: u64,
     #[prost(uint64, tag = 33)]
     catch_up_end: u64,
+    #[prost(message, optional, tag = 40)]
+    family: Option<wire::Family>,
 }
 
 impl StoredMeta {
@@ -89,6 +91,7 @@ impl StoredMeta {
             retention_ms: meta.settings.retention_ms,
             prefix_bytes,
             escaped_prefix,
+            family: meta.settings.family.to_wire(),
             offset: meta.offset.0,
             log_start: meta.log_start.0,
             covered_from: meta.covered_from.map(|offset| offset.0),
@@ -121,10 +124,14 @@ impl StoredMeta {
             log_epoch: self.log_epoch.map(LogEpoch),
             owned: self.owned,
             changelog: ChangelogId::new(&self.changelog).map_err(|_| MALFORMED)?,
-            settings: Settings {
+            settings: Settings::check(&wire::Settings {
                 retention_ms: self.retention_ms,
-                prefix: Prefix::from_fields(self.prefix_bytes, self.escaped_prefix),
-            },
+                prefix_bytes: self.prefix_bytes,
+                escaped_prefix: self.escaped_prefix,
+                without_log: self.without_log,
+                family: self.family,
+            })
+            .map_err(|_| MALFORMED)?,
             offset: Offset(self.offset),
             log_start: Offset(self.log_start),
             covered_from: self.covered_from.map(Offset),

@@ -16,7 +16,13 @@ fn file() -> BuiltSst {
     let config = Config { block_bytes: 100, ..Config::default() };
     let mut builder = SstBuilder::new(
         SstId { generation: Generation(1), nonce: 2 },
-        FilterPlan { prefix: Prefix::Bytes(7), is_guessed: false, bits: 11, keys_are_spare: true },
+        FilterPlan {
+            prefix: Prefix::Bytes(7),
+            members: 2,
+            is_guessed: false,
+            bits: 11,
+            keys_are_spare: true,
+        },
         &config,
         0,
     );

@@ -89,6 +89,13 @@ pub fn hold(block: Block) -> HeldBlock {
     block.convert()
 }
 
+/// Copies a small block into a spare buffer.
+pub fn copy(block: &HeldBlock) -> HeldBlock {
+    let mut buffer = Buffer::take_empty();
+    buffer.0.extend_from_slice(block.bytes());
+    Block::parse(BlockBytes::Own(buffer, block.bytes().len())).expect("the block was checked")
+}
+
 /// Unpacks a small block into a spare buffer.
 pub fn unpack(payload: Payload<'_>) -> Result<HeldBlock, Problem> {
     let (mut buffer, size_bytes) = (Buffer::take(), payload.unpacked_bytes());

@@ -86,7 +86,7 @@ impl<'a> Get<'a> {
         // may not be the youngest: files that have expired are passed over.
         let caches = source.caches_result(sink.has_missed);
         let offer = |entry: Entry<'_>| {
-            if caches && !source.settings.expired(entry.written, source.now) {
+            if caches && !source.settings.expired(entry.key, entry.written, source.now) {
                 source.version.offer_row(hash, entry);
             }
         };
@@ -144,10 +144,14 @@ impl<'a> Get<'a> {
 
     /// The block of `file` to look in, unless the file is ruled out.
     fn block(&self, file: &'a TableFile) -> Result<Option<(HeldBlock, Loan)>, Load<'a>> {
-        let prefix = file.prefix.of(self.query.key);
-        let suffixes = file.lowest_suffix..=file.highest_suffix;
-        let suffix = prefix.map(|prefix| abbreviated_key::suffix(self.query.key, prefix.len()));
-        if self.query.source.has_expired(file) || suffix.is_some_and(|it| !suffixes.contains(&it)) {
+        let GetQuery { source, key, .. } = self.query;
+        let (prefix, tag) = (file.prefix.of(key), source.settings.family.tag_of(file.prefix, key));
+        let is_outside = |prefix: &[u8]| {
+            let [lowest, highest] = file.suffixes(tag);
+            let start = prefix.len() + usize::from(tag.is_some());
+            !(lowest..=highest).contains(&abbreviated_key::suffix(key, start))
+        };
+        if source.has_expired(file) || prefix.is_some_and(is_outside) {
             return Ok(None);
         }
         let loaded = file.loaded().ok_or_else(|| self.load_indexes(file))?;

@@ -25,6 +25,9 @@ pub struct RangeQuery<'a> {
 #[derive(Clone, Copy)]
 struct SharedPrefix {
     hash: u64,
+    /// Set if the range stays within one member of a family.
+    tag: Option<u8>,
+    /// With that tag.
     len: usize,
     /// The bounds of [`abbreviated_key::suffix`] within the range.
     suffixes: [u64; 2],
@@ -34,10 +37,14 @@ impl<'a> RangeQuery<'a> {
     pub fn new(source: &'a Source<'a>, range: RangeRef<'a>, max_bytes: usize) -> Self {
         let RangeRef { keys, direction, limit: max_rows } = range;
         let prefix = source.prefix.of_range(keys).map(|prefix| {
-            let (len, end) = (prefix.len(), keys.end.filter(|end| end.starts_with(prefix)));
+            let hash = abbreviated_key::hash(prefix);
+            let tag = (source.settings.family.tag_of(source.prefix, keys.start))
+                .filter(|_| source.settings.range_prefix().of_range(keys).is_some());
+            let len = prefix.len() + usize::from(tag.is_some());
+            let end = keys.end.filter(|end| end.starts_with(&keys.start[..len]));
             let highest = end.map_or(u64::MAX, |end| abbreviated_key::suffix(end, len));
             let suffixes = [abbreviated_key::suffix(keys.start, len), highest];
-            SharedPrefix { hash: abbreviated_key::hash(prefix), len, suffixes }
+            SharedPrefix { hash, tag, len, suffixes }
         });
         let common_bytes = keys.end.map_or(0, |end| abbreviated_key::shared_bytes(keys.start, end));
         let common_bytes = common_bytes.max(prefix.map_or(0, |prefix| prefix.len)) as u32;
@@ -80,10 +87,16 @@ impl<'a> RangeQuery<'a> {
         self.prefix.as_ref().filter(|_| file.prefix == self.source.prefix)
     }
 
+    /// The bounds of the file's suffixes after the range's prefix, if it knows prefixes of that kind.
+    pub fn suffixes(&self, file: &TableFile) -> Option<[u64; 2]> {
+        self.prefix_in(file).map(|prefix| file.suffixes(prefix.tag))
+    }
+
     /// Whether the manifest alone shows that the file has nothing for this query.
     pub fn rules_out(&self, file: &TableFile) -> bool {
-        let is_outside = |&SharedPrefix { suffixes: [lowest, highest], .. }: &_| {
-            file.highest_suffix < lowest || file.lowest_suffix > highest
+        let is_outside = |&SharedPrefix { suffixes: [lowest, highest], tag, .. }: &_| {
+            let [file_lowest, file_highest] = file.suffixes(tag);
+            file_highest.min(highest) < file_lowest.max(lowest)
         };
         self.source.has_expired(file) || self.prefix_in(file).is_some_and(is_outside)
     }
@@ -97,13 +110,15 @@ impl<'a> RangeQuery<'a> {
 
     /// Whether the file may contain `key`, which is in the range, or a key that comes before it.
     pub fn may_reach(&self, file: &TableFile, key: &[u8]) -> bool {
-        let suffix = self.prefix_in(file).map(|prefix| abbreviated_key::suffix(key, prefix.len));
+        let suffix = (self.prefix_in(file))
+            .map(|prefix| (abbreviated_key::suffix(key, prefix.len), file.suffixes(prefix.tag)));
         match self.direction {
             Direction::Forward => {
-                suffix.is_none_or(|it| file.lowest_suffix <= it) && !file.is_above(LedKey::new(key))
+                suffix.is_none_or(|(it, [lowest, _])| lowest <= it)
+                    && !file.is_above(LedKey::new(key))
             }
             Direction::Reverse => {
-                suffix.is_none_or(|it| file.highest_suffix >= it)
+                suffix.is_none_or(|(it, [_, highest])| highest >= it)
                     && !file.is_below(LedKey::new(key))
             }
         }

@@ -22,9 +22,10 @@ pub fn follow_range(
     has_missed: bool,
 ) {
     let (version, resources) = (source.version, &source.version.io.resources);
-    let prefix = source.prefix.of_range(range.keys).unwrap_or_default();
+    let of_member = source.settings.range_prefix().of_range(range.keys);
+    let prefix = of_member.or_else(|| source.prefix.of_range(range.keys)).unwrap_or_default();
     let cut = cut.filter(|_| range.direction == Direction::Forward);
-    let moves_on = source.settings.retention_ms > 0 && !prefix.is_empty();
+    let moves_on = source.settings.expires() && !prefix.is_empty();
     // The reader itself goes on from a page that has stopped among dead rows.
     let has_stopped = cut.is_some_and(|merge| merge.delete_at.is_some());
     if source.view.is_reading_ahead || has_stopped || cut.is_some() && !(moves_on && has_missed) {

@@ -202,12 +202,16 @@ impl<'a> RunIter<'a> {
     pub fn is_needless_after(&self, stalled: &Self, rows: usize, query: &RangeQuery<'_>) -> bool {
         let ([own], [other]) = (self.files, stalled.files) else { return false };
         let prefixes = other.loaded().map_or(0, |loaded| loaded.prefixes.slots());
+        let (Some([own_lowest, own_highest]), Some([lowest, highest])) =
+            (query.suffixes(own), query.suffixes(other))
+        else {
+            return false;
+        };
         let is_later = match query.direction {
-            Direction::Forward => own.lowest_suffix >= other.highest_suffix,
-            Direction::Reverse => own.highest_suffix <= other.lowest_suffix,
+            Direction::Forward => own_lowest >= highest,
+            Direction::Reverse => own_highest <= lowest,
         };
         is_later
-            && [own, other].iter().all(|file| query.prefix_hash(file).is_some())
             && (other.sst.meta.rows as usize).checked_div(prefixes).is_some_and(|it| it / 2 >= rows)
     }
 

@@ -40,7 +40,7 @@ async fn ranges_agree(view: &View, known: &[KnownRange]) -> Result<bool, Error> 
     let (settings, now) =
         (view.meta().tree_settings(), Timestamp(view.meta().stream_time.0.saturating_add(1)));
     let files = view.with_unflushed(Vec::new(), now).patient();
-    let is_live = |row: &Row| !settings.expired(row.written, now);
+    let is_live = |row: &Row| !settings.expired(&row.key, row.written, now);
     let mut cached = known.iter().flat_map(KnownRange::rows);
     let mut ranges = known.iter().map(KnownRange::keys).peekable();
     let mut rest = KeyRange::all();

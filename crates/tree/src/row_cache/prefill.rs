@@ -12,7 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::StreamExt;
 use tidemark_env::yield_now;
-use tidemark_protocol::{KeyRange, Prefix, Record, Timestamp};
+use tidemark_protocol::{KeyRange, RangePrefix, Record, Timestamp};
 
 use super::catch_up::{parse_whole, read_in_order};
 use super::eviction::Share;
@@ -102,7 +102,7 @@ impl Prefill {
 
     /// Returns whether the cache took the rows: a flush may have overtaken `version`.
     pub async fn run(self, version: &SuperVersion) -> Result<bool, Error> {
-        let mut selection = Selection::new(&self, version.settings().prefix);
+        let mut selection = Selection::new(&self, version.settings().range_prefix());
         let mut reads = pin!(read_in_order(self.files, Priority::Warming, parse_whole).enumerate());
         while let Some((number, (file, read, _grant))) = reads.next().await {
             let (index_filter, bytes) = read?;
@@ -133,7 +133,7 @@ type Selected = Option<(Bytes, Timestamp)>;
 /// Takes entries from the youngest run to the oldest, so the first of each key counts. No I/O.
 struct Selection {
     shape: Shape,
-    prefix: Prefix,
+    prefix: RangePrefix,
     rows: BTreeMap<Key, Selected>,
     /// For [`Shape::Keys`]: those of `rows` that an older run has too.
     rewritten: BTreeSet<Key>,
@@ -147,7 +147,7 @@ struct Selection {
 }
 
 impl Selection {
-    fn new(prefill: &Prefill, prefix: Prefix) -> Self {
+    fn new(prefill: &Prefill, prefix: RangePrefix) -> Self {
         let (shape, room_bytes, (rows, rewritten, starts)) =
             (prefill.shape, prefill.room_bytes, Default::default());
         Self { shape, prefix, rows, rewritten, starts, size_bytes: 0, room_bytes, is_full: false }

@@ -129,7 +129,7 @@ impl SuperVersion {
         let QueryRef::Range(_, RangeRef { keys, direction, limit }) = query else {
             return self.rows.note_miss(0, is_first_load);
         };
-        let has_prefix = self.settings().prefix.of_range(keys).is_some();
+        let has_prefix = self.settings().range_prefix().of_range(keys).is_some();
         self.rows
             .note_miss(if has_prefix { newest_rows(direction, limit) } else { 0 }, is_first_load);
     }
@@ -139,7 +139,9 @@ impl SuperVersion {
     }
 
     fn has_expired(&self, row: &Record<'_>) -> bool {
-        self.meta.as_ref().is_some_and(|it| self.settings().expired(row.timestamp, it.stream_time))
+        self.meta
+            .as_ref()
+            .is_some_and(|it| self.settings().expired(row.key, row.timestamp, it.stream_time))
     }
 }
 

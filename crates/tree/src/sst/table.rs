@@ -42,8 +42,8 @@ pub struct TableRun<'a> {
 pub struct TableFile {
     /// The [`abbreviated_key::lead`] of its first key and of its last.
     leads: [u128; 2],
-    pub lowest_suffix: u64,
-    pub highest_suffix: u64,
+    suffixes: [u64; 2],
+    member_suffixes: Box<[[u64; 2]]>,
     pub newest: Timestamp,
     pub prefix: Prefix,
     loaded: OnceLock<Loaded>,
@@ -186,13 +186,20 @@ impl TableFile {
         let meta = &sst.meta;
         Self {
             leads: [&meta.first, &meta.last].map(|key| abbreviated_key::lead(key)),
-            lowest_suffix: meta.lowest_suffix,
-            highest_suffix: meta.highest_suffix,
+            suffixes: [meta.lowest_suffix, meta.highest_suffix],
+            member_suffixes: meta.member_suffixes.as_chunks().0.into(),
             newest: Timestamp(meta.newest),
             prefix: meta.prefix(),
             loaded: OnceLock::new(),
             sst: sst.clone(),
         }
+    }
+
+    /// The lowest and the highest [`abbreviated_key::suffix`] after its prefixes, or after a family's `tag`.
+    #[inline]
+    pub fn suffixes(&self, tag: Option<u8>) -> [u64; 2] {
+        let Some(tag) = tag else { return self.suffixes };
+        self.member_suffixes.get(usize::from(tag)).copied().unwrap_or([0, u64::MAX])
     }
 
     /// Whether all its keys are certainly below `key`.

@@ -131,7 +131,7 @@ async fn the_newest_rows_of_a_prefix_take_only_the_young_runs_or_one_wait() {
         let keys = (0..20).flat_map(|prefix| (0..6).map(move |time| vec![prefix, run, time]));
         let batch =
             writer.batch(records(keys.map(|key| (key, Some(value(1)), 0))), Timestamp::ZERO);
-        let settings = Settings { retention_ms: 0, prefix: Prefix::Bytes(1) };
+        let settings = Settings::new(0, Prefix::Bytes(1));
         writer.publish(vec![batch], head(settings)).await.unwrap();
     }
     let range = KeyRange::prefix(&[1]);
@@ -154,7 +154,7 @@ async fn the_newest_rows_of_a_prefix_take_only_the_young_runs_or_one_wait() {
 async fn escaped_prefixes_survive_in_the_manifest_and_spare_the_runs_that_lack_them() {
     let world = World::new(1);
     let writer = world.node(&Config::default(), None).claim().await;
-    let settings = Settings { retention_ms: 0, prefix: Prefix::Escaped };
+    let settings = Settings::new(0, Prefix::Escaped);
     let prefix = |length| [vec![7; length], vec![0, 1]].concat();
     for run in 0..3 {
         let keys = (run..30).step_by(3).map(|length| [prefix(length), vec![5]].concat());

@@ -144,7 +144,7 @@ async fn expired_files_are_dropped_unread() {
     let writer = node.claim().await;
     for time in 0..50 {
         let batch = records([(key(time).into(), Some(value(time)), time)]);
-        let settings = Settings { retention_ms: 5, prefix: Prefix::NONE };
+        let settings = Settings::new(5, Prefix::NONE);
         let head = PartitionMeta { stream_time: Timestamp(time), ..head(settings) };
         writer.publish(vec![writer.batch(batch, Timestamp::ZERO)], head).await.unwrap();
     }
@@ -284,7 +284,7 @@ async fn ranges_over_expired_rows_bring_on_a_purge() {
     let world = World::new(1);
     let node = world.node(&Config::default(), Some(Disk::new(u64::MAX)));
     let writer = node.claim().await;
-    let settings = Settings { retention_ms: 20_000, prefix: Prefix::NONE };
+    let settings = Settings::new(20_000, Prefix::NONE);
     for (times, now) in [(0..20_000, 19_999), (0..0, 24_999)] {
         let batch = records(times.map(|time| (key(time).into(), Some(value(time)), time)));
         let head = PartitionMeta { stream_time: Timestamp(now), ..head(settings) };

@@ -21,7 +21,7 @@ fn head() -> PartitionMeta {
         log_epoch: Some(LogEpoch(4)),
         owned: true,
         changelog: ChangelogId::new(b"log").unwrap(),
-        settings: Settings { retention_ms: 280, prefix: Prefix::Bytes(7) },
+        settings: Settings::new(280, Prefix::Bytes(7)),
         offset: Offset(500),
         stream_time: Timestamp(300),
         ready_at: Offset(6),

@@ -188,7 +188,7 @@ impl Model {
     fn live_rows(&self, range: &KeyRange) -> Vec<Row> {
         let PartitionMeta { settings, stream_time, .. } = self.meta;
         let rows = self.rows.iter().filter(|(key, _)| range.contains(key));
-        let rows = rows.filter(|(_, (_, written))| !settings.expired(*written, stream_time));
+        let rows = rows.filter(|(key, (_, written))| !settings.expired(key, *written, stream_time));
         let row = |(key, (value, written)): (&Vec<u8>, &(Vec<u8>, Timestamp))| Row {
             key: key.clone().into(),
             value: value.clone().into(),
@@ -292,7 +292,7 @@ async fn random_reads_agree_with_a_map_through_flushes_compactions_expiry_evicti
         let node = || world.node(&config, (seed % 8 == 7).then(|| Disk::new(1)));
         let (mut primary, mut standby) = (node(), node());
         let prefix = [Prefix::NONE, Prefix::Bytes(1)][random.usize(..2)];
-        let meta = head(Settings { retention_ms: [0, 60][seed as usize % 2], prefix });
+        let meta = head(Settings::new([0, 60][seed as usize % 2], prefix));
         let mut writer = primary.claim().await;
         writer.publish(Vec::new(), meta.clone()).await.unwrap();
         let mut model = Model { meta, rows: BTreeMap::new() };

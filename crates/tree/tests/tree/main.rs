@@ -5,6 +5,7 @@ mod caches;
 mod chunks;
 mod compactions;
 mod corruption;
+mod families;
 mod file_filters;
 mod fills;
 mod fixture;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use tidemark_protocol::{Direction, KeyRange, Offset, Prefix, Settings, Timestamp, wire};
+use tidemark_protocol::{Direction, Family, KeyRange, Offset, Prefix, Settings, Timestamp, wire};
 use tidemark_tree::{Config, Error, PartitionMeta, Row, UnflushedBatch, View, Warmth, Writer};
 
 use crate::world::{Disk, Node, Update, World, head, records};
@@ -29,7 +29,7 @@ impl Model {
     }
 
     fn is_live(&self, row: &Row) -> bool {
-        !self.head.settings.expired(row.written, self.head.stream_time)
+        !self.head.settings.expired(&row.key, row.written, self.head.stream_time)
     }
 
     fn check_bounds(&self, bounds: &wire::FileBounds) {
@@ -59,6 +59,8 @@ struct Dice {
     windowed: bool,
     /// Prefixes vary in length, and most end in a terminator.
     escaped: bool,
+    /// A tag follows the prefix, as in a family. Some are no member's.
+    tagged: bool,
 }
 
 impl Dice {
@@ -72,6 +74,9 @@ impl Dice {
         let length =
             if self.windowed { 2 * usize::from(!self.escaped) } else { self.rng.usize(..6) };
         key.extend((0..length).map(|_| [0, 1, 7, 255][self.rng.usize(..4)]));
+        if self.tagged && self.windowed {
+            key.push(self.rng.u8(..4));
+        }
         if self.windowed {
             let back = if self.rng.bool() { 5 } else { 500 };
             key.extend(now.saturating_sub(self.rng.u64(..back)).to_be_bytes());
@@ -90,6 +95,8 @@ impl Dice {
         let (a, b) = (self.key(now), self.key(now));
         let prefix = Prefix::Escaped.of(&a).filter(|_| self.escaped);
         let prefix = prefix.unwrap_or(&a[..a.len().min(self.stem.len() + 2)]);
+        let has_tag = self.tagged && self.rng.bool();
+        let prefix = &a[..a.len().min(prefix.len() + usize::from(has_tag))];
         match self.rng.u8(..8) {
             0 => KeyRange::all(),
             1 => KeyRange { start: a.into(), end: None },
@@ -150,8 +157,12 @@ struct History {
 
 impl History {
     async fn new(seed: u64, escaped: bool) -> Self {
-        let mut dice =
-            Dice { rng: Rng::with_seed(seed), stem: Vec::new(), windowed: seed % 2 == 1, escaped };
+        Self::start(seed, escaped, false).await
+    }
+
+    async fn start(seed: u64, escaped: bool, tagged: bool) -> Self {
+        let (rng, windowed) = (Rng::with_seed(seed), seed % 2 == 1);
+        let mut dice = Dice { rng, stem: Vec::new(), windowed, escaped, tagged };
         dice.stem = vec![9; dice.pick(&[0, 0, 0, 15, 70])];
         let config = Config {
             fill_bytes_per_s: None,
@@ -174,7 +185,13 @@ impl History {
         let node = world.node(&config, disk.clone());
         let writer = node.tree.claim(&|| true).await.unwrap();
         let standby = world.node(&config, Some(Disk::new(1 << 30)));
-        let model = Model { head: head(Settings { retention_ms, prefix }), ..Model::default() };
+        let mut settings = Settings::new(retention_ms, prefix);
+        if tagged {
+            let members = ["a", "b", "c"].map(|name| (name, dice.pick(&[0, 60, 400, 1500])));
+            let prefix = Prefix::from_fields(dice.stem.len() as u32 + 2, escaped);
+            settings = Settings::of_family(prefix, Family::new(members).unwrap()).unwrap();
+        }
+        let model = Model { head: head(settings), ..Model::default() };
         writer.publish(Vec::new(), model.head.clone()).await.unwrap();
         let (applied, durable, batches, zombies) = (model.clone(), model, Vec::new(), Vec::new());
         Self {
@@ -320,6 +337,18 @@ async fn random_histories_agree_with_a_map() {
 #[tokio::test(start_paused = true)]
 async fn random_histories_with_escaped_prefixes_agree_with_a_map() {
     run_histories(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn random_histories_of_a_family_agree_with_a_map() {
+    for seed in 200..240 {
+        println!("seed {seed}");
+        let mut history = History::start(seed, seed % 8 >= 6, true).await;
+        for _ in 0..300 {
+            history.step().await;
+        }
+        history.converge().await;
+    }
 }
 
 /// While a tree is filled its compactions are split by key, and it is never compacted for space alone.

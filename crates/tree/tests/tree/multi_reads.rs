@@ -13,7 +13,7 @@ use crate::world::{Disk, Node, World, head, key, put, records, value};
 type Rows = Vec<(Vec<u8>, Vec<u8>)>;
 
 /// The rows of each query that has a result, by its number. A get's have no key.
-async fn read(
+pub async fn read(
     node: &Node,
     queries: &[QueryRef<'_>],
     max_bytes: usize,
@@ -74,7 +74,7 @@ async fn every_result_agrees_with_a_map_wherever_its_blocks_are() {
                 };
                 updates.push((key, value, 0));
             }
-            let settings = Settings { retention_ms: 0, prefix: Prefix::Bytes(seed as u32 % 2) };
+            let settings = Settings::new(0, Prefix::Bytes(seed as u32 % 2));
             let batch = writer.batch(records(updates), Timestamp::ZERO);
             writer.publish(vec![batch], head(settings)).await.unwrap();
         }

@@ -13,7 +13,7 @@ fn small() -> Config {
 
 pub async fn publish(writer: &Writer, prefix: Prefix, updates: impl IntoIterator<Item = Update>) {
     let batch = writer.batch(records(updates), Timestamp::ZERO);
-    writer.publish(vec![batch], head(Settings { retention_ms: 0, prefix })).await.unwrap();
+    writer.publish(vec![batch], head(Settings::new(0, prefix))).await.unwrap();
 }
 
 /// A new primary, with nothing but indexes and filters in memory.
@@ -173,7 +173,7 @@ async fn events(world: &World, retention_ms: u64) -> impl Fn(u8, u64) -> Vec<u8>
             (0..100).flat_map(|entity| (40 * run..40 * run + 40).map(move |it| (entity, it)));
         let updates = rows.map(|(entity, time)| (row(entity, time), Some(value(time)), 0));
         let batch = old.batch(records(updates), Timestamp::ZERO);
-        let settings = Settings { retention_ms, prefix: Prefix::Bytes(1) };
+        let settings = Settings::new(retention_ms, Prefix::Bytes(1));
         old.publish(vec![batch], head(settings)).await.unwrap();
     }
     row

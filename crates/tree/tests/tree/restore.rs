@@ -14,7 +14,7 @@ use crate::world::{MANIFEST, Node, World, all_rows, head, numbered, put, records
 pub const FENCE: &str = "fences/job/store/1";
 
 fn settings() -> Settings {
-    Settings { retention_ms: 0, prefix: Prefix::from_fields(1, false) }
+    Settings::new(0, Prefix::from_fields(1, false))
 }
 
 async fn write(writer: &Writer, value: &str) {

@@ -512,7 +512,7 @@ async fn check(random: &mut Rng, view: &View, model: &Model) {
     let head = view.meta();
     let live = |(key, (value, written)): (&Vec<u8>, &(Vec<u8>, Timestamp))| {
         let row = Row { key: key.clone().into(), value: value.clone().into(), written: *written };
-        Some(row).filter(|row| !head.settings.expired(row.written, head.stream_time))
+        Some(row).filter(|row| !head.settings.expired(&row.key, row.written, head.stream_time))
     };
     for _ in 0..20 {
         let key = vec![random.u8(..4), random.u8(..8)];
@@ -577,8 +577,7 @@ async fn run_histories(seeds: std::ops::Range<u64>, file_bytes: usize) -> (u64, 
         let config = Config { block_bytes: 64, hot_set_age, delete_grace, ..Config::default() };
         let config = Config { file_bytes, ..config };
         let (mut primary, mut standby) = (world.node(&config, None), world.node(&config, None));
-        let mut head =
-            head(Settings { retention_ms: [0, 60][seed as usize % 2], prefix: Prefix::Bytes(1) });
+        let mut head = head(Settings::new([0, 60][seed as usize % 2], Prefix::Bytes(1)));
         let (mut writer, mut model) = (primary.claim().await, Model::new());
         // Rows that nobody changes, so that the oldest run is seldom compacted.
         let ballast = (0..seed % 3 * 100).map(|number| (vec![9, number as u8], Some(value(1)), 0));

@@ -43,10 +43,7 @@ async fn indexes_and_filters_take_at_most_three_bytes_a_row() {
         let writer = node.claim().await;
         let batch = writer.batch(records(rows), Timestamp::ZERO);
         writer
-            .publish(
-                vec![batch],
-                head(Settings { retention_ms: 0, prefix: Prefix::Bytes(prefix_bytes) }),
-            )
+            .publish(vec![batch], head(Settings::new(0, Prefix::Bytes(prefix_bytes))))
             .await
             .unwrap();
         let size_bytes = node.metric("index_filter_bytes");

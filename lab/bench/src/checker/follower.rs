@@ -17,7 +17,7 @@ use super::{Checked, Tally};
 use crate::constants::{
     FOLLOW_EVERY, LOG_READ_BYTES, PEER_SCAN_BYTES, SCAN_PROGRESS_BYTES, SCAN_TRIES, SCAN_WAIT,
 };
-use crate::stores;
+use crate::stores::Layout;
 
 /// Who has the state.
 #[derive(Clone)]
@@ -31,7 +31,9 @@ pub(super) struct Follower {
     backend: Backend,
     log: LogClient,
     task: TaskId,
+    layout: Layout,
     log_checker: LogChecker,
+    /// By the [first table](Layout::first_beside) of each partition.
     offsets: [Offset; 3],
     trimmed: [Offset; 3],
     /// Each table's stream time, by the log.
@@ -44,20 +46,30 @@ impl Follower {
     pub async fn new(
         backend: Backend,
         log: LogClient,
-        task: TaskId,
+        (task, layout): (TaskId, Layout),
         input: Input,
         tally: Tally,
     ) -> Result<Self> {
         let (position, mut offsets) = (log.position(&task).await?, <[Offset; 3]>::default());
         if position.is_some() {
-            for table in Table::ALL {
-                offsets[table as usize] = log.extent(&stores::partition(&task, table)).await?.end;
+            for table in layout.firsts() {
+                offsets[table as usize] = log.extent(&layout.partition(&task, table)).await?.end;
             }
             ensure!(log.position(&task).await? == position, "another run still has {task}");
         }
         let resume = move || LogChecker::resumed(input, position.unwrap_or(0));
         let (log_checker, trimmed) = (spawn_blocking(resume).await?, Default::default());
-        Ok(Self { backend, log, task, log_checker, offsets, trimmed, latest_ms: [0; 3], tally })
+        Ok(Self {
+            backend,
+            log,
+            task,
+            layout,
+            log_checker,
+            offsets,
+            trimmed,
+            latest_ms: [0; 3],
+            tally,
+        })
     }
 
     /// Without `scans`, it leaves the state unchecked.
@@ -69,7 +81,7 @@ impl Follower {
     ) -> Result<()> {
         sleep(stagger).await;
         while timeout(FOLLOW_EVERY, positions.changed()).await.is_err() {
-            for table in Table::ALL {
+            for table in self.layout.firsts() {
                 match self.catch_up(table).await {
                     Err(LogError::Unavailable(reason)) => {
                         tracing::warn!("the log is away: {reason}")
@@ -82,8 +94,8 @@ impl Follower {
         }
         let position = positions.borrow().as_ref().map(|all| all[self.task.index as usize]);
         let position = position.context("the run was abandoned")?;
-        for table in Table::ALL {
-            let partition = stores::partition(&self.task, table);
+        for table in self.layout.firsts() {
+            let partition = self.layout.partition(&self.task, table);
             self.catch_up(table).await.with_context(|| format!("cannot follow {partition}"))?;
         }
         let state = match scans {
@@ -109,13 +121,14 @@ impl Follower {
     }
 
     async fn catch_up(&mut self, table: Table) -> Result<(), LogError> {
-        let partition = stores::partition(&self.task, table);
+        let partition = self.layout.partition(&self.task, table);
         let end = self.log.extent(&partition).await?.end;
-        let offset = &mut self.offsets[table as usize];
+        let (offset, mut buffer) = (&mut self.offsets[table as usize], Vec::new());
         while *offset < end {
             let segment = self.log.read(&partition, *offset, end, LOG_READ_BYTES).await?;
             for record in segment.records.iter() {
-                self.log_checker.record(table, record.key, record.value.unwrap_or_default());
+                let (table, key) = self.layout.untag(table, record.key, &mut buffer);
+                self.log_checker.record(table, key, record.value.unwrap_or_default());
             }
             self.tally.lock().followed_bytes += segment.records.bytes().len() as u64;
             let latest_ms = &mut self.latest_ms[table as usize];
@@ -126,7 +139,7 @@ impl Follower {
     }
 
     async fn trim(&mut self, table: Table) -> Result<()> {
-        let partition = stores::partition(&self.task, table);
+        let partition = self.layout.partition(&self.task, table);
         let mut below = self.offsets[table as usize];
         if below == self.trimmed[table as usize] {
             return Ok(());
@@ -172,8 +185,9 @@ impl Follower {
     }
 
     async fn scan(&self, client: &Client, table: Table) -> Result<Findings, Error> {
-        let (partition, end) = (stores::partition(&self.task, table), self.offsets[table as usize]);
-        let mut rows = client.reader(partition, end, SCAN_WAIT).scan(Range::all()).await?;
+        let end = self.offsets[self.layout.first_beside(table) as usize];
+        let reader = self.layout.reader(client, (&self.task, table), (end, SCAN_WAIT))?;
+        let mut rows = reader.scan(Range::all()).await?;
         let mut audit = self.log_checker.audit(table);
         let mut untold_bytes = 0;
         while let Some(row) = rows.value.try_next().await? {

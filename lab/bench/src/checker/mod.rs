@@ -111,7 +111,13 @@ impl Checks {
         let mut followers = Vec::new();
         for (task, input) in inputs.iter().cloned() {
             let id = run_config.task_id(task)?;
-            followers.push(Follower::new(backend.clone(), log.clone(), id, input, tally.clone()));
+            followers.push(Follower::new(
+                backend.clone(),
+                log.clone(),
+                (id, run_config.layout()),
+                input,
+                tally.clone(),
+            ));
         }
         let models = spawn_blocking({
             let tally = tally.clone();

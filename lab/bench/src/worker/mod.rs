@@ -157,7 +157,7 @@ impl Worker {
         if let Some(peer) = &self.peer {
             return peer.run(&self.shared, &*self.log, &id, input).await;
         }
-        let specs = stores::specs(run_config.workload.retention);
+        let specs = run_config.layout().specs();
         let is_idle = run_config.is_idle(task);
         let client = if is_idle { &self.idle_client } else { &self.client };
         let began = Instant::now();

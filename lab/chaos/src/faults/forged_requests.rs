@@ -70,7 +70,7 @@ pub(super) fn request(
     let open = |proof| {
         request::Body::Open(wire::Open {
             partition: Some(partition.clone()),
-            settings: now.settings,
+            settings: now.settings.clone(),
             changelog_id: now.changelog_id.clone(),
             log_end: now.applied,
             proof: Some(proof),

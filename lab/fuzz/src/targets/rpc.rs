@@ -267,7 +267,7 @@ fn open(store: &str, state: &wire::Description) -> wire::Open {
     wire::Open {
         ceiling: None,
         partition: partition(store),
-        settings: state.settings.filter(|_| state.exists).or(Some(fresh)),
+        settings: state.settings.clone().filter(|_| state.exists).or(Some(fresh)),
         changelog_id: if state.exists { state.changelog_id.clone() } else { "log".into() },
         log_end: state.applied,
         proof: Some(wire::open::Proof::AfterEpoch(state.epoch)),

@@ -43,10 +43,7 @@ impl Sample {
         let (env, bucket, mut rows) =
             (Env::seeded(random.u64(..)), MemoryBucket::default(), Rows::new());
         let writer = open(&env, &bucket, None).claim(&|| true).await.unwrap();
-        let settings = Settings {
-            retention_ms: random.u64(..2) * 1000,
-            prefix: Prefix::Bytes(random.u32(..3)),
-        };
+        let settings = Settings::new(random.u64(..2) * 1000, Prefix::Bytes(random.u32(..3)));
         let mut head =
             PartitionMeta { incarnation: Incarnation(1), settings, ..PartitionMeta::default() };
         for count in [40, 12, 6, 3].into_iter().take(random.usize(1..=4)) {

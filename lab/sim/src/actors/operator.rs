@@ -145,11 +145,11 @@ async fn read(
     let reader = client.reader(partition.id(), at_least, rng.millis(0..2_000));
     let (offset, results) = random_read(world, &reader, store.0).await?;
     world.trace.count("external read");
-    let (id, retention_ms) = (partition.id(), world.plan.stores[store.0].retention_ms);
+    let (id, settings) = (partition.id(), world.plan.stores[store.0]);
     if offset < at_least || offset > world.log.end(partition) {
         world.violate("external read at a wrong offset", format!("{id}: {offset} for {at_least}"));
     }
-    let state = world.log.task(partition.task).stores[store.0].history.state(offset, retention_ms);
+    let state = world.log.task(partition.task).stores[store.0].history.state(offset, settings);
     if let Some(mismatch) = results.iter().find_map(|(query, answer)| state.mismatch(query, answer))
     {
         world.violate("wrong external read", format!("{id} at {offset}: {mismatch}"));

@@ -75,8 +75,10 @@ fn choose_start(
         2..6 => rng.any(&facts.stored).map(|snapshot| snapshot.id),
         _ => facts.stored.last().map(|snapshot| snapshot.id),
     };
-    let mut settings: Settings = world.plan.stores[store];
-    let empty = || History::default().state(Default::default(), settings.retention_ms);
+    // This job has no family, whose retentions could not change.
+    let Settings { retention_ms, prefix, .. } = world.plan.stores[store];
+    let mut settings = Settings::new(retention_ms, prefix);
+    let empty = || History::default().state(Default::default(), settings);
     let mut state = snapshot.map_or_else(empty, |id| facts.expected[&id].clone());
     if rng.one_in(3) {
         let retention_ms = rng.pick(&RETENTIONS_MS);
@@ -157,9 +159,10 @@ impl Owner<'_> {
     }
 
     async fn read(&mut self) -> Result<(), Error> {
-        let mut queries =
-            Vec::from_iter((0..=self.world.rng.below(4)).map(|_| workload::query(self.world)));
-        queries.extend(workload::new_ids(self.world));
+        let mut queries = Vec::from_iter(
+            (0..=self.world.rng.below(4)).map(|_| workload::query(self.world, self.current.len())),
+        );
+        queries.extend(workload::new_ids(self.world, self.current.len()));
         let answers = self.task.read(&queries).await?;
         self.world.trace.count("owner read without a log");
         for (query, answer) in queries.iter().zip(&answers) {

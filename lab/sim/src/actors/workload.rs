@@ -12,15 +12,25 @@ use crate::world::World;
 const LETTERS: [u8; 7] = [b'a', 0xff, 0, b'b', b'c', 1, 0xfe];
 
 pub(super) fn key(world: &World) -> Bytes {
-    match &world.plan.stream_keys {
+    let key = match &world.plan.stream_keys {
         Some(keys) => keys.any(world),
         None => letters(world, world.rng.pick(&[0, 1, 2, 2, 3, 3, 3, 3, 3, 3, 3, 3])),
-    }
+    };
+    padded(world, key)
+}
+
+fn padded(world: &World, key: Bytes) -> Bytes {
+    let padding = std::iter::repeat_n(0, world.plan.least_key_bytes().saturating_sub(key.len()));
+    key.into_iter().chain(padding).collect()
 }
 
 /// The key of the next write.
 fn new_key(world: &World) -> Bytes {
-    world.plan.stream_keys.as_ref().map_or_else(|| key(world), |keys| keys.next(world))
+    world
+        .plan
+        .stream_keys
+        .as_ref()
+        .map_or_else(|| key(world), |keys| padded(world, keys.next(world)))
 }
 
 fn letters(world: &World, len: usize) -> Bytes {
@@ -48,8 +58,9 @@ pub(super) fn range(world: &World) -> Range {
     if rng.one_in(3) { range.limit(rng.below(6)) } else { range }
 }
 
-pub(super) fn query(world: &World) -> Query {
-    let store = Store(world.rng.below(world.plan.stores.len()));
+/// Of one of a task's `stores`.
+pub(super) fn query(world: &World, stores: usize) -> Query {
+    let store = Store(world.rng.below(stores));
     if world.rng.one_in(3) {
         Query::Range(store, range(world))
     } else {
@@ -58,11 +69,11 @@ pub(super) fn query(world: &World) -> Query {
 }
 
 /// Gets of one store that mostly find nothing, if the plan has such. The new ids lie among the other keys.
-pub(super) fn new_ids(world: &World) -> Vec<Query> {
+pub(super) fn new_ids(world: &World, stores: usize) -> Vec<Query> {
     if !world.plan.reads_new_ids {
         return Vec::new();
     }
-    let (store, [ids, keys]) = (Store(world.rng.below(world.plan.stores.len())), NEW_IDS_AND_KEYS);
+    let (store, [ids, keys]) = (Store(world.rng.below(stores)), NEW_IDS_AND_KEYS);
     let id = |_| Bytes::from([&key(world)[..], &world.rng.bits().to_be_bytes()].concat());
     let keys = (0..ids).map(id).chain((0..keys).map(|_| key(world)));
     keys.map(|key| Query::Get(store, key)).collect()

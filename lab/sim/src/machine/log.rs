@@ -48,7 +48,7 @@ impl Log {
         let task = |_| {
             // With a retention, such a replay would have another stream time than the model.
             let store = |it: &Settings| StoreLog {
-                expires: plan.trims_replays && it.retention_ms == 0,
+                expires: plan.trims_replays && !it.expires(),
                 ..StoreLog::default()
             };
             let stores = plan.stores.iter().map(store).collect();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidemark_client::{Answer, Query, Range, Row};
-use tidemark_protocol::{Direction, Offset, Record, Timestamp};
+use tidemark_protocol::{Direction, Offset, Record, Settings, Timestamp};
 
 /// A record that owns its bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,13 +56,19 @@ impl History {
         last_below(self.versions.get(key)?, offset).map(|(at, _)| *at)
     }
 
-    pub(crate) fn state(&self, offset: Offset, retention_ms: u64) -> State {
+    pub(crate) fn state(&self, offset: Offset, settings: Settings) -> State {
         let row = |(key, versions): (&Bytes, &Vec<(Offset, Version)>)| {
             Some((key.clone(), last_below(versions, offset)?.1.clone()))
         };
         let stream_time =
             last_below(&self.stream_times, offset).map_or(Timestamp::ZERO, |last| last.1);
-        State { rows: self.versions.iter().filter_map(row).collect(), stream_time, retention_ms }
+        State {
+            rows: self.versions.iter().filter_map(row).collect(),
+            stream_time,
+            retention_ms: settings.retention_ms,
+            member_retentions_ms: settings.family.retentions_ms().into(),
+            tag_at: settings.prefix.to_fields().0 as usize,
+        }
     }
 }
 
@@ -76,9 +82,29 @@ pub(crate) struct State {
     rows: BTreeMap<Bytes, Version>,
     pub(crate) stream_time: Timestamp,
     pub(crate) retention_ms: u64,
+    /// Of a family, by the byte of a key that is at `tag_at`. `retention_ms` then means nothing.
+    member_retentions_ms: Vec<u64>,
+    tag_at: usize,
 }
 
 impl State {
+    /// The key that the family has for one of a member's.
+    pub(crate) fn tagged(&self, key: &[u8], tag: u8) -> Bytes {
+        [&key[..self.tag_at], &[tag], &key[self.tag_at..]].concat().into()
+    }
+
+    /// One member of a family, as a store of its own.
+    pub(crate) fn member(&self, tag: u8) -> Self {
+        let own = self.rows.iter().filter(|(key, _)| key[self.tag_at] == tag);
+        let untagged = |key: &[u8]| [&key[..self.tag_at], &key[self.tag_at + 1..]].concat().into();
+        Self {
+            rows: own.map(|(key, row)| (untagged(key), row.clone())).collect(),
+            retention_ms: self.member_retentions_ms[usize::from(tag)],
+            member_retentions_ms: Vec::new(),
+            ..*self
+        }
+    }
+
     pub(crate) fn apply(&mut self, update: &Update) {
         self.stream_time = self.stream_time.max(update.timestamp);
         self.rows.insert(update.key.clone(), (update.value.clone(), self.stream_time));
@@ -87,14 +113,16 @@ impl State {
     /// What has expired stays so.
     pub(crate) fn change_retention(&mut self, retention_ms: u64) {
         let before = self.clone();
-        self.rows.retain(|_, row| before.live(row).is_some());
+        self.rows.retain(|key, row| before.live(key, row).is_some());
         self.retention_ms = retention_ms;
     }
 
     /// Says how `answer` differs from the right one, if it does.
     pub(crate) fn mismatch(&self, query: &Query, answer: &Answer) -> Option<String> {
         let right = match query {
-            Query::Get(_, key) => Answer::Get(self.rows.get(key).and_then(|row| self.live(row))),
+            Query::Get(_, key) => {
+                Answer::Get(self.rows.get(key).and_then(|row| self.live(key, row)))
+            }
             Query::Range(_, range) => Answer::Range(self.range(range).into()),
         };
         (*answer != right).then(|| format!("{query:?} gave {}", difference(answer, &right)))
@@ -103,7 +131,7 @@ impl State {
     pub(crate) fn range(&self, range: &Range) -> Vec<Row> {
         let inside = self.rows.iter().filter(|(key, _)| range.keys.contains(key));
         let mut rows: Vec<_> = inside
-            .filter_map(|(key, row)| Some(Row { key: key.clone(), value: self.live(row)? }))
+            .filter_map(|(key, row)| Some(Row { key: key.clone(), value: self.live(key, row)? }))
             .collect();
         if range.direction == Direction::Reverse {
             rows.reverse();
@@ -112,8 +140,12 @@ impl State {
         rows
     }
 
-    fn live(&self, (value, written): &Version) -> Option<Bytes> {
-        let expired = self.retention_ms != 0 && written.0 + self.retention_ms <= self.stream_time.0;
+    fn live(&self, key: &[u8], (value, written): &Version) -> Option<Bytes> {
+        let retention_ms = match &self.member_retentions_ms[..] {
+            [] => self.retention_ms,
+            members => members[usize::from(key[self.tag_at])],
+        };
+        let expired = retention_ms != 0 && written.0 + retention_ms <= self.stream_time.0;
         if expired { None } else { value.clone() }
     }
 }

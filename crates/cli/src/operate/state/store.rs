@@ -109,7 +109,7 @@ impl StoreArgs {
             store: store.to_string(),
             tasks: parts.keys().map(|it| it.task.index).collect(),
             without_log: parts.values().any(|it| it.without_log),
-            retention_ms: found.and_then(|it| it.settings).unwrap_or_default().retention_ms,
+            retention_ms: found.and_then(|it| it.settings.as_ref()).map_or(0, |it| it.retention_ms),
             has_streams_rows: found.is_some_and(|it| it.has_streams_rows),
             ..StoreSummary::default()
         })

@@ -166,7 +166,7 @@ impl FileFilters {
             };
             // Neighbours share a bound if their keys differ only beyond what is kept of it.
             for file in run[first..].iter().take_while(|it| !is_above(it)) {
-                if !expiry.hides_for_good(file.newest) {
+                if !expiry.hides_all_for_good(file.newest) {
                     visit(file);
                 }
             }

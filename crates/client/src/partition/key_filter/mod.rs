@@ -166,7 +166,7 @@ impl KeyFilter {
         self.probes += 1;
         self.hits += usize::from(is_absent);
         self.new_hits += u64::from(is_absent);
-        if expiry.hides_for_good(table.listed_at) {
+        if expiry.hides_all_for_good(table.listed_at) {
             self.want();
         }
         is_absent

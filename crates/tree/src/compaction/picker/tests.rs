@@ -109,7 +109,13 @@ impl Simulation {
     }
 
     fn choice(&self) -> Option<Range<usize>> {
-        let settings = TreeSettings { retention_ms: self.load.retention, ..Default::default() };
+        let settings = TreeSettings {
+            store: tidemark_protocol::Settings {
+                retention_ms: self.load.retention,
+                ..Default::default()
+            },
+            ..Default::default()
+        };
         let (shapes, now) = (self.shapes(), Timestamp(self.now()));
         let threshold = ReclaimThreshold { share: self.load.threshold, least_bytes: 1 };
         let for_room = reclaim(&shapes, settings, now, &self.stats, threshold);

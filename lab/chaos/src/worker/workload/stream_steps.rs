@@ -10,7 +10,6 @@ use tokio::time::timeout;
 use super::TaskLoad;
 use crate::row_encoding::{STORES, Size};
 use crate::stream_keys::{self, EVENTS};
-use crate::worker::recorded_session::Batch;
 use crate::worker_protocol::WorkerEvent;
 
 impl TaskLoad {
@@ -141,7 +140,7 @@ impl TaskLoad {
 
     /// Between calls of `read_some`, it deletes where a query that has no answer yet begins.
     async fn read_piecemeal(&mut self, queries: &[(usize, Query)]) -> Result<(), Error> {
-        let mut batch = Batch::of(queries);
+        let mut batch = self.session.batch(queries);
         while let Some((store, Query::Range { start: key, .. } | Query::Get(key))) =
             self.session.read_some(&mut batch).await?
         {

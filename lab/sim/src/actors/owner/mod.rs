@@ -3,12 +3,13 @@
 
 mod stream_steps;
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use tidemark_client::{Answer, Client, Error, PendingCommit, Query, Range, Store, Task};
-use tidemark_protocol::{LogEpoch, Record, Settings};
+use tidemark_protocol::{LogEpoch, Record, Settings, Timestamp};
 
 use crate::actors::{snapshot_keeper, workload};
 use crate::constants::{LONGEST_BURST, LONGEST_PAUSE, MAX_HUGE_TRANSACTIONS};
@@ -25,7 +26,9 @@ struct Owner<'a> {
     index: usize,
     epoch: LogEpoch,
     task: Task,
-    /// The state with the open transaction, and without it.
+    /// See [`Plan::homes`](crate::plan::Plan::homes).
+    homes: Vec<(usize, Option<u8>)>,
+    /// Each partition's state with the open transaction, and without it.
     current: Vec<State>,
     committed: Vec<State>,
     open: Transaction,
@@ -81,9 +84,7 @@ impl<'a> Owner<'a> {
             world.violate("wrong position", format!("task {index} at {:?}", task.position()));
         }
         let state = |(store, settings): (usize, &Settings)| {
-            world.log.task(index).stores[store]
-                .history
-                .state(fenced.ends[store], settings.retention_ms)
+            world.log.task(index).stores[store].history.state(fenced.ends[store], *settings)
         };
         let current: Vec<_> = world.plan.stores.iter().enumerate().map(state).collect();
         let open =
@@ -96,6 +97,7 @@ impl<'a> Owner<'a> {
             index,
             epoch,
             task,
+            homes: world.plan.homes(),
             current,
             committed,
             open,
@@ -106,11 +108,32 @@ impl<'a> Owner<'a> {
         owner
     }
 
+    fn any_store(&self) -> Store {
+        Store(self.world.rng.below(self.homes.len()))
+    }
+
+    /// The first of those that `partition` has.
+    fn store_in(&self, partition: usize) -> Store {
+        Store(self.homes.iter().position(|home| home.0 == partition).expect("each has a store"))
+    }
+
+    /// What `store` must hold, with the open transaction.
+    fn state(&self, store: Store) -> Cow<'_, State> {
+        match self.homes[store.0] {
+            (partition, None) => Cow::Borrowed(&self.current[partition]),
+            (partition, Some(tag)) => Cow::Owned(self.current[partition].member(tag)),
+        }
+    }
+
+    fn stream_time(&self, store: Store) -> Timestamp {
+        self.current[self.homes[store.0].0].stream_time
+    }
+
     /// The store must rank owners as the log does.
     fn check_epochs(&self) {
         for store in 0..self.current.len() {
             let epochs = &mut self.world.facts.of(Partition { task: self.index, store }).epochs;
-            epochs.insert(self.epoch, self.task.epoch(Store(store)));
+            epochs.insert(self.epoch, self.task.epoch(self.store_in(store)));
             if !epochs.values().is_sorted_by(|earlier, later| earlier < later) {
                 self.world
                     .violate("epochs out of order", format!("task {}: {epochs:?}", self.index));
@@ -149,7 +172,7 @@ impl<'a> Owner<'a> {
         }
         match rng.below(100) {
             0..30 => (0..rng.pick(&[1, 1, 3, 12])).try_for_each(|_| self.write(false)),
-            30..50 => self.read_one(workload::query(world)).await,
+            30..50 => self.read_one(workload::query(world, self.homes.len())).await,
             50..58 => self.read(self.queries()).await,
             58..63 => {
                 self.prefetched = self.queries();
@@ -157,7 +180,7 @@ impl<'a> Owner<'a> {
                 Ok(())
             }
             63..67 => self.read(self.prefetched.clone()).await,
-            67..70 => self.scan(Store(rng.below(self.current.len())), workload::range(world)).await,
+            67..70 => self.scan(self.any_store(), workload::range(world)).await,
             70..73 => self.read_impatiently(self.queries()).await,
             73..85 => self.commit().await,
             85..95 => self.start_commit().await,
@@ -189,12 +212,11 @@ impl<'a> Owner<'a> {
     }
 
     fn write(&mut self, huge: bool) -> Result<(), Error> {
-        let store = self.world.rng.below(self.current.len());
-        let update = workload::update(self.world, self.current[store].stream_time, huge);
-        self.apply(Store(store), update)
+        let store = self.any_store();
+        self.apply(store, workload::update(self.world, self.stream_time(store), huge))
     }
 
-    fn apply(&mut self, Store(store): Store, update: Update) -> Result<(), Error> {
+    fn apply(&mut self, Store(store): Store, mut update: Update) -> Result<(), Error> {
         self.note(format_args!(
             "writes {:?} to store {store}: {:?} at {}",
             update.key,
@@ -205,6 +227,10 @@ impl<'a> Owner<'a> {
             Some(value) => self.task.put(Store(store), &update.key, value, update.timestamp),
             None => self.task.delete(Store(store), &update.key, update.timestamp),
         };
+        let (store, tag) = self.homes[store];
+        if let Some(tag) = tag {
+            update.key = self.current[store].tagged(&update.key, tag);
+        }
         let open = self.open.updates.iter().flatten().chain([&update]);
         let limit_bytes = self.world.plan.client.max_transaction_bytes;
         match (written, open.map(size_bytes).sum::<u64>() > limit_bytes) {
@@ -223,8 +249,9 @@ impl<'a> Owner<'a> {
     }
 
     fn queries(&self) -> Vec<Query> {
-        let queries = (0..self.world.rng.below(8)).map(|_| workload::query(self.world));
-        queries.chain(workload::new_ids(self.world)).collect()
+        let queries =
+            (0..self.world.rng.below(8)).map(|_| workload::query(self.world, self.homes.len()));
+        queries.chain(workload::new_ids(self.world, self.homes.len())).collect()
     }
 
     async fn read_one(&mut self, query: Query) -> Result<(), Error> {
@@ -274,7 +301,8 @@ impl<'a> Owner<'a> {
         let (Query::Get(store, _) | Query::Range(store, _)) = query;
         self.world.trace.count("owner read");
         self.note(format_args!("has read {query:?} at {:?}", self.task.offsets(*store)));
-        if let Some(mismatch) = self.current[store.0].mismatch(query, answer) {
+        self.world.trace.add("read of a family's member", self.homes[store.0].1.is_some().into());
+        if let Some(mismatch) = self.state(*store).mismatch(query, answer) {
             let detail = format!("{:?}, task {}: {mismatch}", self.worker, self.index);
             self.world.violate("wrong owner read", detail);
         }
@@ -318,12 +346,14 @@ impl<'a> Owner<'a> {
 
     async fn flush(&mut self) -> Result<(), Error> {
         self.settle().await?;
-        let ends: Vec<_> =
-            (0..self.current.len()).map(|it| self.task.offsets(Store(it)).committed).collect();
+        let ends: Vec<_> = (0..self.current.len())
+            .map(|it| self.task.offsets(self.store_in(it)).committed)
+            .collect();
         self.task.flush().await?;
         for (store, end) in ends.into_iter().enumerate() {
             let facts = self.world.facts.of(Partition { task: self.index, store });
-            if !facts.was_durable_for(self.task.epoch(Store(store)), end) && !facts.dropped {
+            if !facts.was_durable_for(self.task.epoch(self.store_in(store)), end) && !facts.dropped
+            {
                 self.world
                     .violate("flush returned too early", format!("task {} at {end}", self.index));
             }

@@ -11,7 +11,7 @@ use crate::oracle::Update;
 impl Owner<'_> {
     pub(super) async fn stream_step(&mut self) -> Result<(), Error> {
         let rng = &self.world.rng;
-        let store = Store(rng.below(self.current.len()));
+        let store = self.any_store();
         match rng.below(12) {
             0..3 => (0..rng.pick(&[3, 12, 50])).try_for_each(|_| self.append(store)),
             3..7 => self.disturb_a_prefetch().await,
@@ -44,7 +44,7 @@ impl Owner<'_> {
         let (store, keys): (_, Vec<_>) = match query {
             Query::Get(store, key) => (*store, vec![key.clone()]),
             Query::Range(store, range) => {
-                let rows = self.current[store.0].range(range).into_iter().map(|row| row.key);
+                let rows = self.state(*store).range(range).into_iter().map(|row| row.key);
                 (*store, rows.take(rng.pick(&[1, 3, 40])).collect())
             }
         };
@@ -83,7 +83,8 @@ impl Owner<'_> {
             if rng.one_in(2) {
                 self.task.prefetch(&poll);
             }
-            for row in self.current[store.0].range(&queue) {
+            let polled = self.state(store).range(&queue);
+            for row in polled {
                 self.delete(store, row.key)?;
             }
             world.trace.count("queue polled");
@@ -96,7 +97,8 @@ impl Owner<'_> {
         let queries = vec![Query::Range(store, range.clone())];
         self.commit().await?;
         self.read_somehow(queries.clone()).await?;
-        for row in self.current[store.0].range(&range).iter().rev().take(3) {
+        let rows = self.state(store).range(&range);
+        for row in rows.iter().rev().take(3) {
             for _ in 0..world.rng.below(3) {
                 self.write_at(store, after(&row.key))?;
             }
@@ -113,8 +115,8 @@ impl Owner<'_> {
     /// Rows expire in a transaction, are read or prefetched so, and are back after its abort.
     async fn abort_a_leap(&mut self, store: Store) -> Result<(), Error> {
         let (world, rng) = (self.world, &self.world.rng);
-        let retention_ms = world.plan.stores[store.0].retention_ms;
-        let now = self.current[store.0].stream_time;
+        let retention_ms = self.state(store).retention_ms;
+        let now = self.stream_time(store);
         let timestamp = Timestamp(now.0 + rng.within(0..retention_ms * 5 / 4 + 1));
         self.apply(store, Update { timestamp, ..workload::update(world, now, false) })?;
         let range = |_| Query::Range(store, workload::range(world));
@@ -184,7 +186,7 @@ impl Owner<'_> {
             world.trace.add("batch answered in part", u64::from(!unanswered.is_empty()));
             self.disturb(&queries).await?;
             if world.rng.one_in(4) {
-                queries.push(workload::query(world));
+                queries.push(workload::query(world, self.homes.len()));
                 unanswered.push(batch.push(&queries[queries.len() - 1]));
             }
         }
@@ -192,16 +194,16 @@ impl Owner<'_> {
     }
 
     fn append(&mut self, store: Store) -> Result<(), Error> {
-        self.apply(store, workload::update(self.world, self.current[store.0].stream_time, false))
+        self.apply(store, workload::update(self.world, self.stream_time(store), false))
     }
 
     fn write_at(&mut self, store: Store, key: Bytes) -> Result<(), Error> {
-        let update = workload::update(self.world, self.current[store.0].stream_time, false);
+        let update = workload::update(self.world, self.stream_time(store), false);
         self.apply(store, Update { key, ..update })
     }
 
     fn delete(&mut self, store: Store, key: Bytes) -> Result<(), Error> {
-        let timestamp = self.current[store.0].stream_time;
+        let timestamp = self.stream_time(store);
         self.apply(store, Update { key, value: None, timestamp })
     }
 }

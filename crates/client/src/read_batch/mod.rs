@@ -1,12 +1,15 @@
 //! Queries that share a round trip, and their answers, in buffers that are used again.
 
+mod routing;
+
 use bytes::Bytes;
 use tidemark_protocol::{Direction, KeyRangeRef, MAX_KEY_BYTES, QueryRef, RangeRef};
 
+pub(crate) use self::routing::{Routed, route};
 use crate::cache::InlineRange;
 use crate::constants::{MAX_KEPT_ANSWERS, MAX_KEPT_BUFFER_BYTES};
-use crate::rows::Mark;
-use crate::{Answer, Query, Rows, Store};
+use crate::rows::{Mark, RowSink};
+use crate::{Answer, Query, Row, Rows, Store};
 
 /// Gets and ranges for [`Task::read_batch`](crate::Task::read_batch), which fills in their answers.
 /// Each is known by its number: they count from 0 in the order in which they were added.
@@ -29,7 +32,13 @@ use crate::{Answer, Query, Rows, Store};
 pub struct ReadBatch {
     /// Packed.
     queries: Vec<u8>,
+    /// The same for the task's partitions, while a task with a family reads them.
+    routed: Vec<u8>,
     answers: Answers,
+    /// The keys of the members' rows, without their tags.
+    member_keys: Vec<u8>,
+    /// For each query that has such keys, where they start.
+    member_key_starts: Vec<Option<usize>>,
     /// The highest store and the longest key or bound of any query.
     most: (usize, usize),
 }
@@ -56,12 +65,6 @@ impl Answers {
     pub(crate) fn finish(&mut self, query: usize, start: Mark) {
         self.places[query] = Some((start, self.rows.end()));
     }
-
-    /// Takes back every answer.
-    pub(crate) fn reset(&mut self) {
-        self.places.fill(None);
-        self.rows.clear();
-    }
 }
 
 impl ReadBatch {
@@ -83,8 +86,12 @@ impl ReadBatch {
         rows.clear();
         rows.shrink_to(MAX_KEPT_BUFFER_BYTES);
         self.most = (0, 0);
-        self.queries.clear();
-        self.queries.shrink_to(MAX_KEPT_BUFFER_BYTES);
+        for bytes in [&mut self.queries, &mut self.routed, &mut self.member_keys] {
+            bytes.clear();
+            bytes.shrink_to(MAX_KEPT_BUFFER_BYTES);
+        }
+        self.member_key_starts.clear();
+        self.member_key_starts.shrink_to(MAX_KEPT_ANSWERS);
     }
 
     /// Adds a get, and gives its number.
@@ -140,7 +147,7 @@ impl ReadBatch {
     /// If it is not answered.
     #[inline]
     pub fn value(&self, query: usize) -> Option<&[u8]> {
-        self.rows(query).next().map(|(_, value)| value)
+        self.answers.rows.between(self.place(query)).next().map(|(_, value)| value)
     }
 
     /// What a range has found: each key with its value.
@@ -149,7 +156,13 @@ impl ReadBatch {
     /// If it is not answered.
     #[inline]
     pub fn rows(&self, query: usize) -> impl ExactSizeIterator<Item = (&[u8], &[u8])> {
-        self.answers.rows.between(self.place(query))
+        let start = self.member_key_starts.get(query).copied().flatten();
+        let mut member_keys = start.map(|start| &self.member_keys[start..]);
+        self.answers.rows.between(self.place(query)).map(move |(key, value)| match &mut member_keys
+        {
+            Some(keys) => (keys.split_off(..key.len() - 1).expect("each row has its key"), value),
+            None => (key, value),
+        })
     }
 
     #[inline]
@@ -172,12 +185,29 @@ impl ReadBatch {
         self.most.0 < stores.min(u16::MAX.into()) && self.most.1 <= MAX_KEY_BYTES
     }
 
+    /// As the caller has put them.
     pub(crate) fn queries(&self) -> &[u8] {
         &self.queries
     }
 
+    /// The queries for the task's partitions, and their answers.
     pub(crate) fn parts(&mut self) -> (&[u8], &mut Answers) {
-        (&self.queries, &mut self.answers)
+        (if self.routed.is_empty() { &self.queries } else { &self.routed }, &mut self.answers)
+    }
+
+    /// Takes back every answer.
+    pub(crate) fn reset(&mut self) {
+        self.answers.places.fill(None);
+        self.answers.rows.clear();
+        self.member_keys.clear();
+        self.member_key_starts.clear();
+    }
+
+    /// Gives `query` an answer that was read in another way.
+    pub(crate) fn set_answer(&mut self, query: usize, rows: &[Row]) {
+        let start = self.answers.rows.end();
+        rows.iter().for_each(|row| self.answers.rows.push(&row.key, &row.value));
+        self.answers.finish(query, start);
     }
 
     /// Takes out the rows of its only query. Large ones are not copied.
@@ -191,9 +221,7 @@ impl ReadBatch {
     pub(crate) fn take_answers(&mut self) -> Vec<Answer> {
         let take = |(number, query)| match query {
             QueryRef::Get(..) => Answer::Get(self.value(number).map(Bytes::copy_from_slice)),
-            QueryRef::Range(..) => {
-                Answer::Range(self.answers.rows.copy_between(self.place(number)))
-            }
+            QueryRef::Range(..) => Answer::Range(Rows::copy_of(|| self.rows(number))),
         };
         let answers = QueryRef::all(&self.queries).enumerate().map(take).collect();
         self.clear();

@@ -1,0 +1,107 @@
+//! What a family saves, and what its compactions drop. `model` checks its answers.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_protocol::{
+    Direction, Family, KeyRange, Prefix, QueryRef, RangeRef, Settings, Timestamp,
+};
+use tidemark_tree::{Config, PartitionMeta, Row, Writer};
+
+use crate::multi_reads::read;
+use crate::world::{Disk, Node, Update, World, all_rows, head, key, records, value};
+
+const CARDS: u64 = 500;
+const RETENTION_MS: u64 = 1000;
+const EVENT: u8 = 0;
+const PROFILE: u8 = 1;
+
+fn member_key(card: u64, tag: u8) -> Vec<u8> {
+    [&key(card)[..], &[tag]].concat()
+}
+
+fn event(card: u64, time_ms: u64) -> Update {
+    ([member_key(card, EVENT), key(time_ms).into()].concat(), Some(value(card + time_ms)), time_ms)
+}
+
+fn profile(card: u64, time_ms: u64) -> Update {
+    (member_key(card, PROFILE), Some(value(card + time_ms)), time_ms)
+}
+
+async fn publish(writer: &Writer, updates: Vec<Update>) {
+    let family = Family::new([("history", RETENTION_MS), ("profile", 0)]).unwrap();
+    let settings = Settings::of_family(Prefix::Bytes(8), family).unwrap();
+    let stream_time = Timestamp(updates.iter().map(|update| update.2).max().unwrap());
+    let batch = writer.batch(records(updates), Timestamp::ZERO);
+    writer.publish(vec![batch], PartitionMeta { stream_time, ..head(settings) }).await.unwrap();
+}
+
+/// A run in which each card has a profile, and an event for each of the `times_ms`.
+async fn pay(writer: &Writer, times_ms: std::ops::Range<u64>) {
+    let rows = |time| (0..CARDS).flat_map(move |card| [event(card, time), profile(card, time)]);
+    publish(writer, times_ms.flat_map(rows).collect()).await;
+}
+
+async fn start(disk: &Arc<Disk>) -> (World, Node, Writer) {
+    let world = World::new(1);
+    let node = world.node(&Config::default(), Some(disk.clone())).with_newest_format();
+    let writer = node.claim().await;
+    (world, node, writer)
+}
+
+/// Reads each card's profile and newest events in one request, and says how many disk reads that took.
+async fn disk_reads((node, disk): (&Node, &Disk), events: usize, is_profile_first: bool) -> u64 {
+    let before = (*disk.reads.lock() as u64, node.metric("disk_hits"));
+    for card in 0..CARDS {
+        let (profile, keys) =
+            (member_key(card, PROFILE), KeyRange::prefix(&member_key(card, EVENT)));
+        let range = RangeRef { keys: (&keys).into(), direction: Direction::Reverse, limit: events };
+        let mut queries = [QueryRef::Range(0, range), QueryRef::Get(0, &profile)];
+        queries.rotate_left(is_profile_first.into());
+        let found = read(node, &queries, usize::MAX, false).await;
+        assert_eq!(found.values().flatten().count(), events + 1);
+    }
+    let reads = *disk.reads.lock() as u64 - before.0;
+    assert_eq!(node.metric("disk_hits") - before.1, reads);
+    reads
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_reads_each_runs_block_of_a_prefix_once_for_all_members() {
+    for is_profile_first in [false, true] {
+        let disk = Disk::new(1 << 30);
+        let (_world, node, writer) = start(&disk).await;
+        for first in [0, 9, 18] {
+            pay(&writer, first..first + 9).await;
+        }
+        let reads = disk_reads((&node, &disk), 27, is_profile_first).await;
+        assert!((2 * CARDS..=3 * CARDS).contains(&reads), "{reads}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_members_newest_rows_need_no_older_run_though_another_member_sorts_above_them() {
+    let disk = Disk::new(1 << 30);
+    let (_world, node, writer) = start(&disk).await;
+    for first in [0, 9, 18] {
+        pay(&writer, first..first + 9).await;
+    }
+    let reads = disk_reads((&node, &disk), 3, true).await;
+    assert!((CARDS / 2..=CARDS).contains(&reads), "{reads}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn compactions_drop_the_rows_of_a_member_that_expires_and_keep_those_beside_them() {
+    let (world, node, writer) = start(&Disk::new(1 << 30)).await;
+    let idle_profile = profile(CARDS, 0);
+    publish(&writer, vec![event(CARDS, 0), idle_profile.clone()]).await;
+    for time in (0..20 * RETENTION_MS).step_by(RETENTION_MS as usize / 10) {
+        pay(&writer, time..time + 1).await;
+    }
+    world.settle().await;
+    let rows = all_rows(&writer.view().unwrap()).await.unwrap();
+    assert_eq!(rows.len() as u64, 11 * CARDS + 1);
+    assert!(node.metric("rows") < 4 * rows.len() as u64, "{} rows", node.metric("rows"));
+    let Row { key, value, .. } = rows.last().unwrap();
+    assert_eq!((key, Some(value.to_vec())), (&Bytes::from(idle_profile.0), idle_profile.1));
+}
