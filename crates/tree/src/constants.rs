@@ -296,6 +296,9 @@ pub const EXTRA_RUN_FLUSHES: [f64; 2] = [1000.0, 4500.0];
 pub const MIN_FLUSH_BYTES: f64 = 4096.0;
 /// Everything is compacted once younger runs could replace this share of the oldest.
 pub const REPLACED_SHARE: f64 = 0.8;
+/// The same in a family where some members outlive others. Only that compaction drops what has expired in the
+/// oldest run, and it brings each prefix's rows back into one block. See journal/families.md.
+pub const FAMILY_REPLACED_SHARE: f64 = 0.5;
 /// A run counts as due once younger ones have this share of what the binomial schedule waits for.
 pub const DUE_SHARE: f64 = 0.9;
 /// A new primary moves its thresholds by up to this share. See journal/waves.md.

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_client::{Client, Direction, Error, Offset, Range, ReadBatch, Store, StoreSpec, Timestamp};
+use tidemark_client::{
+    Client, Direction, Error, Offset, Range, ReadBatch, Store, StoreSpec, Timestamp,
+};
 
 use crate::{World, partition, reader, task_id};
 
@@ -102,7 +104,8 @@ async fn a_node_is_asked_for_each_member_of_a_prefix_once_and_for_nothing_beyond
     let (mut task, mut batch) = (world.open(&client, &specs).await, ReadBatch::default());
     for card in cards().chain(cards()) {
         batch.clear();
-        let (profile, events) = (batch.get(Store(1), &card), batch.prefix(Store(0), &card, Direction::Reverse, 10));
+        let (profile, events) =
+            (batch.get(Store(1), &card), batch.prefix(Store(0), &card, Direction::Reverse, 10));
         task.read_batch(&mut batch).await.unwrap();
         assert_eq!(batch.value(profile), Some(&b"profile"[..]));
         assert!(batch.rows(events).eq([(&[&card[..], b"event"].concat()[..], &b"paid"[..])]));

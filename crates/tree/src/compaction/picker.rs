@@ -16,9 +16,9 @@ use tidemark_protocol::Timestamp;
 use super::disk_pressure::ReclaimThreshold;
 use super::stats::CompactionStats;
 use crate::constants::{
-    DUE_SHARE, EXPIRED_SHARE, EXPIRING_SHARE, EXTRA_RUN_FLUSHES, LONG_COMPACTION_BYTES,
-    MAX_EXPIRING_RUNS, MAX_LEFT_OUT_SHARE, MAX_STALL, MIN_FLUSH_BYTES, REPLACED_SHARE,
-    SMALL_TREE_BYTES, STALL_FIRST_BYTES_PER_S, STALL_HALVING_BYTES, TARGET_RUNS,
+    DUE_SHARE, EXPIRED_SHARE, EXPIRING_SHARE, EXTRA_RUN_FLUSHES, FAMILY_REPLACED_SHARE,
+    LONG_COMPACTION_BYTES, MAX_EXPIRING_RUNS, MAX_LEFT_OUT_SHARE, MAX_STALL, MIN_FLUSH_BYTES,
+    REPLACED_SHARE, SMALL_TREE_BYTES, STALL_FIRST_BYTES_PER_S, STALL_HALVING_BYTES, TARGET_RUNS,
 };
 use crate::format::MAX_RUNS;
 use crate::format::TreeSettings;
@@ -54,7 +54,9 @@ pub fn choose(
         // While a tree only grows this frees nothing, so a replay has it done once, at its end.
         let only_grows = stats.is_filling && !is_overwritten(runs);
         // Never later, which would break the bound on space.
-        let share = REPLACED_SHARE * (1.0 - stats.stagger.abs());
+        let is_mixed = settings.shortest_retention_ms() != settings.retention_ms;
+        let share = if is_mixed { FAMILY_REPLACED_SHARE } else { REPLACED_SHARE };
+        let share = share * (1.0 - stats.stagger.abs());
         if !dies_of_age && !only_grows && younger > share * (oldest.bytes as f64 - expired) {
             return Some(shorten(0));
         }

@@ -291,3 +291,18 @@ fn the_delay_starts_small_and_at_most_doubles_with_each_flush() {
     assert!(delays.windows(2).all(|pair| (pair[0]..=pair[0] * 2).contains(&pair[1])));
     assert_eq!(delays.last(), Some(&MAX_STALL));
 }
+
+#[test]
+fn a_family_is_compacted_whole_sooner_if_some_members_outlive_others() {
+    use tidemark_protocol::{Family, Prefix, Settings};
+
+    let run =
+        |megabytes: u64| RunShape { bytes: megabytes << 20, rows: 1000, ..Default::default() };
+    let choice = |retentions_ms: [u64; 2]| {
+        let family = Family::new(["a", "b"].into_iter().zip(retentions_ms)).unwrap();
+        let store = Settings::of_family(Prefix::Bytes(8), family).unwrap();
+        let settings = TreeSettings { store, ..Default::default() };
+        choose(&[run(10), run(6)], 0, settings, Timestamp::ZERO, &CompactionStats::default())
+    };
+    assert_eq!((choice([1000, 0]), choice([0, 0])), (Some(0..2), None));
+}
