@@ -121,6 +121,15 @@ async fn a_cold_standby_holds_up_only_the_first_read() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_hedge_that_a_cold_standby_refuses_is_sent_again_before_the_first_request_times_out() {
+    let mut world = World::new(Warmth::None).await;
+    world.read().await;
+    world.cut_off().await;
+    let took = world.read().await;
+    assert!(took < Duration::from_millis(4500), "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn snapshots_are_marked_listed_and_released_through_the_standby() {
     let world = World::new(Warmth::None).await;
     world.cut_off().await;
