@@ -209,6 +209,26 @@ class OverloadTest {
     }
   }
 
+  /** A cold standby refuses until it has found the primary silent too. */
+  @Test
+  void aHedgeThatIsRefusedIsSentAgainWhileThePrimaryIsSilent() {
+    try (var standby = new ScriptedNode()) {
+      primary.route = standby.route = primary.route.toBuilder().setStandby(standby.address).build();
+      standby.script =
+          request ->
+              standby.heard.size() < 3
+                  ? ScriptedNode.refuse(Reason.UNAVAILABLE)
+                  : ScriptedNode.serve(request);
+      try (var owner = owner(Duration.ofMillis(10))) {
+        DevCluster.flushAndEvict(owner.partition);
+        primary.isSilent = true;
+        assertEquals("k", owner.get("k"));
+        // A second attempt, after the first's timeout, would go to the standby first.
+        assertEquals(0, owner.partition.counters().standbyReads.sum());
+      }
+    }
+  }
+
   @Test
   void aSuspectStandbyIsProbedAndSoComesBack() {
     try (var standby = new ScriptedNode()) {

@@ -158,7 +158,7 @@ public final class HedgedRead {
       if (!reply.isDone()) {
         // Read once, so that a call that fails meanwhile is not given up without its hedge.
         boolean hasFailed = first.hasFailed();
-        if (hedge == null && other != null) {
+        if (hedge == null ? other != null : !hasFailed && mayHedgeAgain()) {
           hedgeIfDue(hasFailed);
         }
         checkProspects(hasFailed);
@@ -166,6 +166,19 @@ public final class HedgedRead {
     } catch (CallError | RuntimeException | Error e) {
       reply.completeExceptionally(e);
     }
+  }
+
+  /**
+   * A cold standby refuses until it has found the primary silent too, which takes it longer. The
+   * pauses double.
+   */
+  private boolean mayHedgeAgain() {
+    var last = hedge.call;
+    long pauseNanos = Math.min(last.sent - first.sent, REFRESH_EVERY_NANOS);
+    return first.node.liveness.suspect
+        && last.hasFailed()
+        && last.error().reason() == Reason.UNAVAILABLE
+        && clock.nanos() - last.sent >= pauseNanos;
   }
 
   private void hedgeIfDue(boolean hasFailed) {
