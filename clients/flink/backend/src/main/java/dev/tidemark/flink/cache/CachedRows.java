@@ -106,18 +106,19 @@ public final class CachedRows {
   public Row entry(CacheKey prefix, byte[] key, boolean mayWait) {
     var wanted = new CacheKey(key);
     synchronized (cache) {
-      if (slotToRead(prefix) instanceof MapSlot map) {
-        var entry = map.find(wanted);
-        if (entry != null || map.isWhole()) {
-          hits.increment();
-          return entry == null ? Row.ABSENT : Row.of(key, entry.value);
-        }
-      } else if (learnIfEmpty(prefix)) {
+      var map = (MapSlot) slotToRead(prefix);
+      var entry = map == null ? null : map.find(wanted);
+      if (entry != null || (map != null && map.isWhole())) {
+        hits.increment();
+        return entry == null ? Row.ABSENT : Row.of(key, entry.value);
+      }
+      // Many maps of a join are looked into only once, so only a second lookup probes one.
+      if (map != null && !map.wasProbed && learnIfEmpty(map)) {
         return Row.ABSENT;
       }
       var row = fetch(key, mayWait);
       if (row != null) {
-        var map = slot(prefix, MapSlot::new);
+        map = slot(prefix, MapSlot::new);
         if (row.value != null) {
           map.learn(wanted, row.value);
         }
@@ -128,12 +129,12 @@ public final class CachedRows {
   }
 
   /** A new map is mostly known to be empty. None of its later reads then needs the partition. */
-  private boolean learnIfEmpty(CacheKey prefix) {
-    var page = fetch(Range.prefix(prefix.bytes), 1, false);
+  private boolean learnIfEmpty(MapSlot map) {
+    map.wasProbed = true;
+    var page = fetch(Range.prefix(map.bytes), 1, false);
     if (page == null || !page.rows().isEmpty() || page.rest() != null) {
       return false;
     }
-    var map = slot(prefix, MapSlot::new);
     map.learnAll(List.of());
     cache.settle(map);
     return true;
@@ -163,25 +164,37 @@ public final class CachedRows {
       var map = (MapSlot) slotToRead(prefix);
       if (map != null && map.isWhole()) {
         hits.increment();
-        var page = map.page(range, limit);
-        cache.settle(map);
-        return page;
+        return cachedPage(map, range, limit);
       }
-      // Most maps of a large state are not read again soon, so only a second read loads one.
-      boolean isInUse = map != null;
-      if (isInUse) {
+      boolean isFirst = Arrays.equals(range.start(), prefix.bytes);
+      if (map != null && (map.isLong || !isFirst)) {
         cache.flush(map);
       }
       var page = fetch(range, limit, mayWait);
-      if (page != null && page.rest() == null && Arrays.equals(range.start(), prefix.bytes)) {
+      if (page == null) {
+        return null;
+      } else if (isFirst && page.rest() == null) {
+        // Most maps of a large state are not read again soon, so only a second use loads one.
+        boolean isInUse = map != null;
         map = slot(prefix, MapSlot::new);
         if (isInUse || page.rows().isEmpty()) {
           map.learnAll(page.rows());
+          return cachedPage(map, range, limit);
         }
         cache.settle(map);
+      } else if (map != null && map.flushCost() > 0) {
+        map.isLong = true;
+        cache.flush(map);
+        return fetch(range, limit, mayWait);
       }
       return page;
     }
+  }
+
+  private ReadBatch.Page cachedPage(MapSlot map, Range range, int limit) {
+    var page = map.page(range, limit);
+    cache.settle(map);
+    return page;
   }
 
   /**

@@ -57,6 +57,12 @@ final class MapSlot extends Slot {
   /** The entries that have a value. Null until the whole map is scanned. */
   private NavigableMap<byte[], Entry> sorted;
 
+  /** A lookup has checked whether the partition has no rows of it. */
+  boolean wasProbed;
+
+  /** A scan has found more rows than its first page had. */
+  boolean isLong;
+
   private boolean isWhole;
   private int presentEntries;
   private int mostEntries;
@@ -101,9 +107,26 @@ final class MapSlot extends Slot {
     }
   }
 
-  /** Takes in all the rows that the partition has. */
+  /** Takes in all the rows that the partition has. Its dirty entries stand above them. */
   void learnAll(List<Row> stored) {
-    stored.forEach(row -> learn(new CacheKey(row.key), row.value));
+    dirty.forEach(entry -> entry.mayBeStored = false);
+    for (var row : stored) {
+      var key = new CacheKey(row.key);
+      var entry = entries.get(key);
+      if (entry == null) {
+        setValue(add(key, true), row.value);
+      } else {
+        entry.mayBeStored = true;
+      }
+    }
+    // Backwards, since a removal moves the last one.
+    for (int at = dirty.size() - 1; at >= 0; at--) {
+      var entry = dirty.get(at);
+      if (entry.value == null && !entry.mayBeStored) {
+        markClean(entry);
+        remove(entry);
+      }
+    }
     isWhole = true;
   }
 
@@ -201,7 +224,7 @@ final class MapSlot extends Slot {
     var used = entries.values().stream().filter(it -> it.isUsed).toList();
     boolean staysWhole = isWhole && used.size() == entries.size();
     if (used.size() < mostEntries) {
-      forget();
+      dropEntries();
       used.forEach(it -> learn(it, it.value));
       isWhole = staysWhole;
     } else {
@@ -238,6 +261,11 @@ final class MapSlot extends Slot {
 
   @Override
   void forget() {
+    dropEntries();
+    wasProbed = isLong = false;
+  }
+
+  private void dropEntries() {
     entries = new HashMap<>(2);
     dirty = new ArrayList<>(0);
     sorted = null;

@@ -18,7 +18,7 @@ final class Payoff {
   private static final int TICKS_WHILE_SMALL = 4;
 
   /** It pays if so many bytes are used late for each that enters. Windows give 1 or more. */
-  private static final double MIN_LATE_USE = 0.5;
+  private static final double MIN_LATE_USE = 0.8;
 
   /** A pause lasts as long as it would take to fill the large cache this many times. */
   private static final int FIRST_PAUSE_FILLS = 8;
