@@ -1,0 +1,132 @@
+//! The planner's steps: it deposes and seals members, moves slots, forgets their sources, and rebuilds the placement.
+
+use crate::checker::{Design, Step};
+use crate::rules::Rule;
+use crate::world::{Assignment, Held, MEMBERS, Sources, Term, World};
+
+/// More than the moves of any scenario, as `RESET_VERSION_GAP` is more than the placements that nobody has acted on.
+pub const TERM_GAP: Term = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum PlannerStep {
+    Depose {
+        member: usize,
+    },
+    /// Only without [`Rule::SealFirst`], since it is otherwise a part of deposing.
+    SealLate {
+        member: usize,
+    },
+    Move {
+        slot: usize,
+        to: usize,
+    },
+    ForgetSources {
+        slot: usize,
+    },
+    /// The placement is lost, or an old copy. A member that has just started gets all slots.
+    Rebuild {
+        to: usize,
+    },
+}
+
+impl Design {
+    pub(crate) fn planner_steps(&self, world: &World, steps: &mut Vec<Step>) {
+        let mut add = |it| steps.push(Step::Planner(it));
+        let may_move = world.moves < self.scenario.moves;
+        // Members that have had nothing are alike, so only the first of them is tried.
+        let newcomer = MEMBERS.into_iter().find(|&it| world.members[it].born.is_none());
+        for (member, it) in world.members.iter().enumerate() {
+            if it.born.is_some() && !it.is_deposed {
+                add(PlannerStep::Depose { member });
+            }
+            if it.is_deposed && !self.has(Rule::SealFirst) {
+                add(PlannerStep::SealLate { member });
+            }
+            if may_move && !it.is_deposed && (it.born.is_some() || Some(member) == newcomer) {
+                self.slots().for_each(|slot| add(PlannerStep::Move { slot, to: member }));
+            }
+        }
+        self.slots().for_each(|slot| add(PlannerStep::ForgetSources { slot }));
+        if let Some(to) = newcomer.filter(|_| may_move && self.scenario.loses_placement) {
+            add(PlannerStep::Rebuild { to });
+        }
+    }
+
+    /// `None` if the step cannot be taken.
+    pub(crate) fn take_planner_step(&self, world: &mut World, step: PlannerStep) -> Option<()> {
+        match step {
+            PlannerStep::Depose { member } if self.has(Rule::SealFirst) => self.seal(world, member),
+            PlannerStep::Depose { member } => world.members[member].is_deposed = true,
+            PlannerStep::SealLate { member } => self.seal(world, member),
+            PlannerStep::Move { slot, to } => self.move_slot(world, slot, to)?,
+            PlannerStep::ForgetSources { slot } => {
+                let (held, primary) = (confirmed(world, slot)?, world.placement[slot].primary);
+                let is_at_home =
+                    |run| world.bundle_of_run(run).is_none_or(|it| it.member == primary);
+                (self.runs(&held).iter().all(is_at_home) || !self.has(Rule::Rehome))
+                    .then_some(())?;
+                world.placement[slot].sources = Sources::default();
+            }
+            PlannerStep::Rebuild { to } => self.rebuild(world, to)?,
+        }
+        Some(())
+    }
+
+    fn seal(&self, world: &mut World, member: usize) {
+        world.members[member].is_deposed = true;
+        world.members[member].seals = if self.has(Rule::SealTwin) { 2 } else { 1 };
+    }
+
+    fn move_slot(&self, world: &mut World, slot: usize, to: usize) -> Option<()> {
+        let Assignment { primary, term, mut sources } = world.placement[slot];
+        let from = &world.members[usize::from(primary)];
+        let is_released = confirmed(world, slot).is_some_and(|it| it.is_released);
+        let may_leave = from.is_deposed || is_released || !self.has(Rule::Release);
+        (may_leave && usize::from(primary) != to).then_some(())?;
+        if !self.has(Rule::AllSources) {
+            sources = Sources::default();
+        }
+        let release = from.confirmed.bundle_and_base.filter(|_| !from.is_deposed);
+        sources[usize::from(primary)] = Some(release.map_or(0, |(id, _)| id));
+        assign(world, slot, Assignment { primary: to as u8, term: term + 1, sources });
+        world.moves += 1;
+        Some(())
+    }
+
+    /// It knows nothing but what the bucket has.
+    fn rebuild(&self, world: &mut World, to: usize) -> Option<()> {
+        let (mut sources, mut highest) = (Sources::default(), 0);
+        for member in MEMBERS {
+            let born = world.members[member].born;
+            let is_registered = self.has(Rule::Register) && born.is_some();
+            if is_registered || world.bundles_of(member).any(|(_, it)| it.is_listed()) {
+                self.seal(world, member);
+                // The copy is of the first placement, which names only the first member.
+                sources[member] = (self.has(Rule::Relist) || member == 0).then_some(0);
+                let head = self.find_head(world, member, None).ok()?;
+                let terms = head.map(|id| world.bundle(id).terms).unwrap_or_default();
+                let born = born.filter(|_| self.has(Rule::TermAboveBirths));
+                highest = terms.into_iter().flatten().chain(born).fold(highest, Term::max);
+            }
+        }
+        let term = highest + if self.has(Rule::TermGap) { TERM_GAP } else { 1 };
+        for slot in self.slots() {
+            assign(world, slot, Assignment { primary: to as u8, term, sources });
+        }
+        world.moves += 1;
+        Some(())
+    }
+}
+
+fn assign(world: &mut World, slot: usize, assignment: Assignment) {
+    let primary = &mut world.members[usize::from(assignment.primary)];
+    primary.born.get_or_insert(assignment.term);
+    primary.to_load[slot] = Some(assignment);
+    world.placement[slot] = assignment;
+}
+
+/// What the slot's primary has confirmed in its present term. Its lease tells the planner.
+pub fn confirmed(world: &World, slot: usize) -> Option<Held> {
+    let Assignment { primary, term, .. } = world.placement[slot];
+    world.members[usize::from(primary)].confirmed.slots[slot].filter(|it| it.term == term)
+}
