@@ -28,9 +28,10 @@ impl Answer<'_> {
         let code = header(headers, "x-ms-error-code").or_else(|| element(body, "Code"));
         let region = header(headers, "x-amz-bucket-region").or_else(|| element(body, "Region"));
         let details = || {
+            let may_hold_secrets = matches!(operation, Operation::Read | Operation::CreateSession);
             let said = match code {
-                // It may be an object after all, with rows in it.
-                _ if operation == Operation::Read && status < 300 => String::new(),
+                // It may be an object after all, with rows in it, or a part of a session's keys.
+                _ if may_hold_secrets && status < 300 => String::new(),
                 Some(code) => redact(&format!("{code} {}", element(body, "Message").unwrap_or(""))),
                 None => plain_words(body),
             };

@@ -93,7 +93,41 @@ impl HttpService for Service {
 
 #[cfg(test)]
 mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use object_store::client::HttpRequestBody;
+
     use super::*;
+
+    /// `object_store` sends this request to AWS whatever the endpoint is, so no test may set `AWS_S3_EXPRESS`.
+    async fn create_session(answer: &'static str) -> Result<HttpResponse, HttpError> {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut request = HttpRequest::new(HttpRequestBody::empty());
+        *request.uri_mut() =
+            format!("http://{}?session", listener.local_addr().unwrap()).parse().unwrap();
+        tokio::task::spawn_blocking(move || {
+            let mut socket = listener.accept().unwrap().0;
+            BufReader::new(&socket).lines().find(|line| line.as_ref().unwrap().is_empty());
+            let head = "HTTP/1.1 200 OK\r\nx-amz-request-id: 1\r\ncontent-type: application/xml";
+            write!(socket, "{head}\r\ncontent-length: {}\r\n\r\n{answer}", answer.len()).unwrap();
+        });
+        let options = ClientOptions::new().with_allow_http(true);
+        Http::new(Env::seeded(1), Provider::S3).connect(&options).unwrap().execute(request).await
+    }
+
+    #[tokio::test]
+    async fn a_session_of_s3_express_is_passed_on_although_it_has_no_etag() {
+        let keys = "<CreateSessionResult><Credentials><SessionToken>dummy</SessionToken>\
+            </Credentials></CreateSessionResult>";
+        assert_eq!(create_session(keys).await.unwrap().into_body().bytes().await.unwrap(), keys);
+    }
+
+    #[tokio::test]
+    async fn an_answer_without_a_session_is_an_outage_and_is_not_quoted() {
+        let error = create_session("<SecretAccessKey>s3cret").await.unwrap_err().to_string();
+        assert!(error.contains("not from storage") && !error.contains("s3cret"), "{error}");
+    }
 
     #[tokio::test]
     async fn only_gcs_has_its_writes_spaced_from_the_start() {

@@ -16,6 +16,8 @@ pub(super) enum Operation {
     Write,
     List,
     BulkDelete,
+    /// S3 Express gives out the keys for a bucket, before any other request.
+    CreateSession,
 }
 
 impl Operation {
@@ -24,6 +26,7 @@ impl Operation {
         match request.method().as_str() {
             "PUT" | "DELETE" => Self::Write,
             "POST" => Self::BulkDelete,
+            _ if request.uri().query() == Some("session") => Self::CreateSession,
             _ if query.any(|pair| matches!(pair, "list-type=2" | "comp=list")) => Self::List,
             _ => Self::Read,
         }
@@ -46,6 +49,7 @@ impl Operation {
                     .any(|root| body.trim_end().ends_with(root)),
             },
             Self::BulkDelete => body.contains("<DeleteResult") || kind.starts_with("multipart/"),
+            Self::CreateSession => element(body, "SessionToken").is_some(),
         }
     }
 }
