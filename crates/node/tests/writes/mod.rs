@@ -7,6 +7,7 @@ mod floods;
 mod handovers;
 mod large_segments;
 mod late_uploads;
+mod many_claims;
 mod missing_files;
 mod named_snapshots;
 mod restores;
