@@ -42,7 +42,7 @@ impl BackupBucket {
     pub fn new(env: &Env, bucket: Arc<dyn Bucket>) -> Self {
         let [read_ahead, uploads, downloads] = [(); 3].map(|()| Arc::new(LinkWindow::new(env)));
         Self {
-            storage: Storage::new(env.clone(), bucket).with_circuit_breaker(),
+            storage: Storage::new(env.clone(), bucket).with_limiter(),
             read_ahead,
             uploads,
             downloads,

@@ -69,6 +69,9 @@ pub enum Error {
     /// There was no good answer. A write may have been applied, or may yet be.
     #[error("object storage is unavailable: {0}")]
     Unavailable(String),
+    /// As [`Error::Unavailable`], and storage asks for fewer requests.
+    #[error("object storage is throttling requests: {0}")]
+    Throttled(String),
     /// As [`Error::Unavailable`], but waiting will not help: the address, the credentials, the region
     /// or a right is wrong. A running node goes on trying, since those can be put right meanwhile.
     #[error("cannot use this object storage: {0}")]
@@ -78,7 +81,7 @@ pub enum Error {
 impl Error {
     /// Whether the request has failed, rather than learned something about its object.
     pub fn is_failure(&self) -> bool {
-        matches!(self, Self::Unavailable(_) | Self::Refused(_))
+        matches!(self, Self::Unavailable(_) | Self::Throttled(_) | Self::Refused(_))
     }
 }
 

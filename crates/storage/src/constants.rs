@@ -31,12 +31,22 @@ pub(crate) const BODY_PIECE_BYTES: usize = 256 << 10;
 /// In place of `object_store`'s limit of 30 s for a request, which no slow transfer would get past.
 pub(crate) const CLIENT_TIMEOUT: &str = "30days";
 
-// The circuit breaker
+// The limiter
 
-/// Consecutive failed attempts that trip the breaker.
-pub(crate) const TRIP_AFTER_FAILURES: u32 = 32;
-/// Concurrent attempts that are still sent while it is tripped, to detect recovery.
-pub(crate) const MAX_PROBES: usize = 4;
+/// Failed attempts in a row that count as an outage. Any answer ends it.
+pub(crate) const OUTAGE_FAILURES: u32 = 32;
+/// A bucket is throttling once so many attempts in two seconds have been told to slow down, and one in so many
+/// of all. Fewer harm no lease, and S3 says so to some requests at any rate.
+pub(crate) const THROTTLED_AT_LEAST: (u32, u32) = (3, 9);
+/// The limit is lifted this long after the last of those. While a bucket's limit binds, each second has some.
+pub(crate) const LIMIT_KEPT_FOR: Duration = Duration::from_secs(2);
+/// The limit is this many times the rate of answers. So a fifth of the requests are refused, which a lease's retries
+/// get past, and a bucket that refuses a fifth at any rate slows nothing down.
+pub(crate) const LIMIT_HEADROOM: f64 = 1.25;
+/// Added to the limit. These find the end of an outage, and give a node that was idle its share.
+pub(crate) const LEAST_REQUESTS_PER_S: f64 = 4.0;
+/// So much of the limit may be sent at once, since timers are coarse.
+pub(crate) const LIMIT_BURST: Duration = Duration::from_millis(20);
 /// Each takes a connection. Reads are limited by the tree's GET scheduler instead.
 pub(crate) const MAX_CONCURRENT_WRITES: usize = 512;
 

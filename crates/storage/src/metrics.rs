@@ -169,7 +169,9 @@ impl MeteredBucket {
         let mut attempt = Attempt::begin(self, kind, path);
         let result = request.await;
         attempt.outcome = Some(match &result {
-            Err(Error::Unavailable(why) | Error::Refused(why)) => Err(why.clone()),
+            Err(Error::Unavailable(why) | Error::Throttled(why) | Error::Refused(why)) => {
+                Err(why.clone())
+            }
             _ => Ok(()),
         });
         result.inspect_err(|error| self.log_refusal(error))

@@ -82,6 +82,10 @@ impl Storage {
         self.bucket.stripe_count()
     }
 
+    pub(crate) fn stripe_of(&self, path: &str) -> usize {
+        stripe_of(path, self.limiters.len())
+    }
+
     /// `name` with the first suffix that puts it in that stripe.
     pub fn path_in_stripe(&self, name: &str, stripe: usize) -> String {
         let count = self.stripe_count();

@@ -59,7 +59,7 @@ async fn gaps(work: impl AsyncFnOnce(&Env, Storage)) -> Vec<Duration> {
 #[tokio::test(start_paused = true)]
 async fn writes_of_one_object_and_their_retries_are_over_a_second_apart() {
     let gaps = gaps(async |_, storage| {
-        let bulk = storage.with_circuit_breaker();
+        let bulk = storage.with_limiter();
         let both = join(storage.swap("busy", None, "a".into()), bulk.put("busy", "b".into()));
         assert!(matches!(both.await, (Err(_), Err(_))));
     });

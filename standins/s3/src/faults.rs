@@ -30,6 +30,10 @@ pub struct Faults {
     pub prefix_reads_per_s: Option<u32>,
     /// Writes to one prefix past this many a second get 503 SlowDown.
     pub prefix_writes_per_s: Option<u32>,
+    /// Reads of one bucket past this many a second get 503 SlowDown, whatever their prefixes.
+    pub bucket_reads_per_s: Option<u32>,
+    /// The same for writes.
+    pub bucket_writes_per_s: Option<u32>,
     /// Writes that are applied, but whose answer is lost.
     pub lost_answer_rate: f64,
     /// Puts that fail at once for their caller, and are carried out later all the same.

@@ -113,10 +113,14 @@ impl Service {
 
     fn draw(&self, faults: &Faults, operation: &Operation) -> DrawnFault {
         let writes = operation.kind().writes();
-        let limit = if writes { faults.prefix_writes_per_s } else { faults.prefix_reads_per_s };
-        let admit =
-            |limit| self.throttle.lock().admit(operation.prefix(), writes, limit, Instant::now());
-        if !limit.is_none_or(admit) {
+        let (of_prefix, of_bucket) = match writes {
+            true => (faults.prefix_writes_per_s, faults.bucket_writes_per_s),
+            false => (faults.prefix_reads_per_s, faults.bucket_reads_per_s),
+        };
+        let admit = |name, limit| self.throttle.lock().admit(name, writes, limit, Instant::now());
+        if !of_prefix.is_none_or(|limit| admit(operation.prefix(), limit))
+            || !of_bucket.is_none_or(|limit| admit(operation.bucket.clone(), limit))
+        {
             self.counts.lock().throttled += 1;
             return DrawnFault::Throttled;
         }

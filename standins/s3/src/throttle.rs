@@ -1,11 +1,11 @@
-//! S3's rate limit on each prefix, with a fixed window of one second.
+//! The rate limits on each prefix and each bucket, with a fixed window of one second.
 
 use std::collections::HashMap;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// Counts the reads and the writes of each prefix, afresh every second.
+/// Counts the reads and the writes of each prefix, afresh every second. A bucket's name counts as one more.
 pub struct Throttle {
     began: Instant,
     seen: HashMap<(String, bool), u32>,

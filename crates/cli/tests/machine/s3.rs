@@ -1,6 +1,7 @@
 //! `tidemark s3`, through the clients that it must suit.
 
 use std::cell::Cell;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -196,13 +197,26 @@ async fn a_failed_put_has_landed_only_if_it_was_late_or_its_answer_was_lost() {
     assert_eq!(s3.cluster.control().counts().await.unwrap().failed, 5);
 }
 
+fn is_throttled<T>(result: Result<T, Error>) -> bool {
+    matches!(result, Err(Error::Throttled(why)) if why.contains("SlowDown"))
+}
+
+#[tokio::test]
+async fn a_bucket_past_its_rate_is_told_to_slow_down_whatever_the_prefix() {
+    let s3 = S3::start().await;
+    s3.set(r#"{"bucket_writes_per_s": 1}"#).await;
+    let puts = AtomicU32::new(0);
+    let put_anywhere = async || s3.put(&format!("{}/a", puts.fetch_add(1, Relaxed)), "x").await;
+    eventually("a write is throttled", async || is_throttled(put_anywhere().await)).await;
+    assert_eq!(s3.get("a").await, Err(Error::NotFound));
+}
+
 #[tokio::test]
 async fn a_prefix_past_its_rate_is_told_to_slow_down() {
     let s3 = S3::start().await;
     s3.set(r#"{"prefix_reads_per_s": 1}"#).await;
     s3.put("hot/a", "x").await.unwrap();
-    eventually("a read is throttled", async || unavailable(s3.get("hot/a").await, "SlowDown"))
-        .await;
+    eventually("a read is throttled", async || is_throttled(s3.get("hot/a").await)).await;
     assert_eq!(s3.get("cold/a").await, Err(Error::NotFound));
     s3.put("hot/a", "y").await.unwrap();
     assert_eq!(s3.cluster.control().counts().await.unwrap().throttled, 1);

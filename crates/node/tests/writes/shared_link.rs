@@ -160,7 +160,7 @@ async fn uploads_and_downloads_end_however_many_they_are_and_however_slow_the_li
         let storage = Storage::new(env.clone(), SharedLink::new(&env, bytes_per_s));
         // Its lease's renewals show that storage is up.
         let _node = Rig::start(env.clone(), storage.clone()).await;
-        let (storage, bytes) = (storage.with_circuit_breaker(), Bytes::from(vec![0; size_bytes]));
+        let (storage, bytes) = (storage.with_limiter(), Bytes::from(vec![0; size_bytes]));
         let (size_bytes, permit) = (size_bytes as u64, || async { true });
         let limit = Duration::from_secs(8 * count * size_bytes / bytes_per_s);
         let upload = async |_| while storage.put("file", bytes.clone()).await.is_err() {};
@@ -190,7 +190,7 @@ async fn a_manifest_is_swapped_at_once_however_many_small_uploads_wait() {
     let env = Env::seeded(1);
     let storage = Storage::new(env.clone(), SharedLink::new(&env, 1_000_000));
     let _node = Rig::start(env.clone(), storage.clone()).await;
-    let (storage, bytes) = (storage.with_circuit_breaker(), Bytes::from(vec![0; 1_000_000]));
+    let (storage, bytes) = (storage.with_limiter(), Bytes::from(vec![0; 1_000_000]));
     let upload = async |_| loop {
         _ = storage.put("file", bytes.clone()).await;
     };
@@ -311,7 +311,7 @@ async fn a_drop_that_is_refused_changes_nothing() {
 async fn many_small_downloads_take_turns_at_a_slow_link() {
     let env = Env::seeded(1);
     let link = SharedLink::new(&env, 1_000_000);
-    let storage = Storage::new(env.clone(), link).with_circuit_breaker();
+    let storage = Storage::new(env.clone(), link).with_limiter();
     storage.put("file", vec![0; 500_000].into()).await.unwrap();
     let began = env.now();
     let downloads = (0..120).map(|_| storage.get_range("file", 0..500_000, || async { true }));

@@ -83,7 +83,8 @@ impl Answer<'_> {
                 Error::Unavailable(details())
             }
             // S3 passes on KMS's `ThrottlingException`.
-            (400, code, _) if code.contains("Throttl") => Error::Unavailable(details()),
+            (400, code, _) if code.contains("Throttl") => Error::Throttled(details()),
+            (429 | 503, ..) => Error::Throttled(details()),
             (400 | 405 | 501, ..) => refused("it does not take this request"),
             _ => Error::Unavailable(details()),
         })
@@ -170,14 +171,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn throttling_by_the_key_service_is_an_outage_and_no_mistake() {
+    fn throttling_by_the_key_service_is_no_mistake() {
         let diagnose = |body| {
             let (provider, operation, headers) =
                 (Provider::S3, Operation::Write, &HeaderMap::new());
             Answer { provider, operation, status: 400, headers, body }.diagnose(String::new)
         };
         let throttled = diagnose("<Code>KMS.ThrottlingException</Code>");
-        assert!(matches!(throttled, Some(Error::Unavailable(_))), "{throttled:?}");
+        assert!(matches!(throttled, Some(Error::Throttled(_))), "{throttled:?}");
         assert!(matches!(diagnose("<Code>KMS.DisabledException</Code>"), Some(Error::Refused(_))));
     }
 }

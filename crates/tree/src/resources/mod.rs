@@ -133,7 +133,7 @@ impl Resources {
             Arc::new(MemoryBudget::new(config.memory_bytes, config.ledger.clone(), disk.is_some()));
         let gets = GetScheduler::new(env.clone(), config.gets_per_s);
         Self {
-            storage: storage.with_circuit_breaker(),
+            storage: storage.with_limiter(),
             file_lists: FileListBudget::new(config.file_list_bytes, config.file_bytes as u64),
             refused_at: Mutex::default(),
             open_file_bytes: Gauge::default(),

@@ -54,7 +54,7 @@ impl Bucket for Silent {
 async fn few_writes_are_sent_in_an_outage_and_all_go_through_after_it() {
     let (env, bucket) = (Env::seeded(1), Arc::new(Silent::default()));
     let storage = Storage::new(env.clone(), bucket.clone());
-    let guarded = storage.with_circuit_breaker();
+    let guarded = storage.with_limiter();
     let put = async |_| while guarded.put("file", Bytes::new()).await.is_err() {};
     let outage = async {
         env.sleep(Duration::from_secs(60)).await;
