@@ -175,6 +175,9 @@ either what was chosen or a target that was missed.
 | [lost-placement](lost-placement.md) | How is a lost placement replaced, without two primaries? | By a command that revokes every lease, while the nodes run. |
 | [format-version](format-version.md) | How does the stored format change, without an older node ever reading it? | An operator raises the placement's first byte, and a marker outlasts the placement. |
 | [cluster-id](cluster-id.md) | How is a cluster told from one on a copy of its bucket, and from its successor? | By an id that a new founder draws. Clients take a new one only from a seed. |
+| [bundles](bundles.md) | How can requests and recoveries follow nodes, and not partitions? | A node commits immutable, numbered bundles, and then looks for its seal. It is model-checked, and not built yet. |
+| [claim-turns](claim-turns.md) | Why did a node open only 308 of 10,240 partitions? | All claims began at once, and timed out half done. They now take turns. |
+| [storage-limiter](storage-limiter.md) | What keeps leases alive on a bucket that throttles? | Other requests follow the rate of its answers. That replaces the circuit breaker. |
 | [noisy-job](noisy-job.md) | How do jobs share a node? | One fair queue before threads, disk reads and the memory of lookups. The target is not met yet. |
 | [looking-at-state](looking-at-state.md) | How does `get` find a Kafka Streams key? | It asks every partition, and stops where it cannot know the serde. |
 | [audit-log](audit-log.md) | Where does the audit log go, and what bounds it? | To the node's log. Refusals have a budget for each caller, and acts have none. |

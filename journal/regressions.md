@@ -41,7 +41,7 @@ scripts/mutants lab/mutants/regressions/late-answer-becomes-floor.patch
 | with that check | [A rebuild whose replay was trimmed away behind an owner said "corrupt".](../lab/mutants/regressions/overtaken-rebuild-says-corrupt.patch) | Look at the epoch, and say "fenced". | `a_rebuild_whose_replay_is_trimmed_away_behind_an_owner_is_fenced` |
 | 8991 | [The simulation removed a partition's last object, which no store could notice.](../lab/mutants/regressions/simulation-removes-last-object.patch) | Faults leave one. | `corruption_never_removes_the_last_object_of_a_partition` |
 | 9120 | [The simulation wanted a dropped store at the log's end, though its owner had only made empty commits.](../lab/mutants/regressions/simulation-expects-dropped-store.patch) | Wait until it is written again. | `owners_are_not_sent_to_rest_while_a_dropped_partition_has_only_empty_commits` |
-| 1 seed of 200 | [Storage's gate woke its waiters at random, so a seed did not replay.](../lab/mutants/regressions/circuit-breaker-wakes-at-random.patch) | Wake them in order. | `attempts_that_waited_go_on_in_the_order_in_which_they_came` |
+| 1 seed of 200 | Storage's gate woke its waiters at random, so a seed did not replay. | Wake them in order. **Later** [the limiter](storage-limiter.md) replaced the gate. It wakes nobody, so the patch went too. | `lanes_take_turns_and_each_goes_on_in_the_order_in_which_its_attempts_came` |
 
 ## From [chaos](chaos.md) and [the last check](last-check.md)
 

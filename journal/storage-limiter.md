@@ -1,0 +1,43 @@
+# One limiter for each bucket
+
+**Decision.** While a bucket answers 503 or 429, or answers nothing, a node sends it a quarter more than it answered in the last second, plus four requests.
+Reads and writes are limited apart. Leases and the placement bypass the limiter. It replaces the circuit breaker.
+
+**The problem.** Nothing slowed down for a 503. The congestion windows shrink only on a timeout, and the breaker needed 32 failures in a row.
+A takeover on a bucket at its limit had four of five requests refused, and lease renewals among them. A lost lease starts another takeover.
+
+| option | for it, or against it |
+| --- | --- |
+| Halve the congestion windows on a 503 too | A refusal frees its place at once, so a window does not bound the rate. One request in each window is still 27 writes a second for a node. |
+| Halve a rate on each refusal, and add to it slowly | A bucket that refuses a few requests at any rate would drive it to its floor. It must also guess its first rate. |
+| **Follow the rate of answers** | One formula. It starts at the bucket's rate, and in an outage it leaves only the four, which find the end of that. A fifth of the requests are still refused. |
+| Keep the breaker beside it | Two mechanisms for one job. |
+
+Only the choice was built. Three kinds of request take turns in each direction, so that no swap waits behind a backlog of uploads.
+A request keeps its place for as long as the bucket answers others. The congestion windows stay, since they limit bytes on a slow link, and so does the spacing of one object's writes.
+
+## What it gains
+
+One of three nodes is killed, and 600 of 1,800 partitions are taken over, behind a proxy that limits the whole bucket. The counts are of the 35 s after the kill.
+Each pair ran at the same time, unoptimized, on three cores of a machine with a load of over 100. No answer was wrong.
+
+| writes and reads a second | | 503s | longest gap between renewals | healthy leases lost |
+| --- | --- | --- | --- | --- |
+| 100 and 500 | `30b3ca48` | 61,528 | 3.6 s | 0 |
+| | with the limiter | **2,204** | **1.6 s** | 0 |
+
+A node stops taking writes at a gap of 3.6 s. At that limit the flushes alone want more than the bucket gives, so neither had finished its takeover. Both used all 100 writes.
+
+## What failed
+
+- **Counting refusals against answers.** A refusal comes at once and an answer after 100 ms. So a burst looked fully throttled, and a bucket that refused 5% at random lost a fifth of its first 20 s. They now count against the requests sent.
+- **One refusal in twenty as the threshold.** It is now one in nine, below the one in five that the limiter causes itself.
+- **What is left of that:** if a bucket refuses 15% at any rate from the first request on, the limit starts low, and grows by only 6% a second.
+
+## Heartbeats still grow with nodes times stripes
+
+[A patch](alternatives/heartbeats-in-turn.patch) has only the three watchers write to every stripe. The others write to two in turn, and to any that fails them. With 20 nodes and 20 stripes, that cut 420 PUTs a second to under 126.
+
+It lost. When one of 12 stripes failed for all nodes, six of eight healthy nodes lost their membership, where today none does. The planner revoked nobody. A node gives up its lease if its storage
+fails while its neighbours' works, and most neighbours had yet to try that stripe. So the review needs all nodes to see an outage at once.
+A probe would first have to name the failing stripe, and count only a neighbour that has written to it since, as it does for a failed read. The patch has the test.
