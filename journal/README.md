@@ -158,8 +158,10 @@ either what was chosen or a target that was missed.
 | [typed-input](typed-input.md) | What is done with a flag or a file that is not quite clean? | One reader for each kind takes it, or refuses it by name. |
 | [default-disk-cache](default-disk-cache.md) | Where does a node with no flags keep its disk cache? | In the user's cache folder, named by its port, and it leaves some of the disk free. |
 | [lasting-load](lasting-load.md) | Why did tasks keep moving under even load? | Load swings with each flush. A move must now have been worth making for two minutes. |
+| [headroom](headroom.md) | Why did a steady, idle cluster still move tasks? | It corrected the hash's placement after two minutes. Now only a node that is short of headroom is relieved. |
 | [orphans](orphans.md) | Who deletes a dropped store's files if its node restarts first? | The next primaries of that node's slots look for them, once. |
 | [failover](failover.md) | What does it take for no task to notice a move or a death? | A standby, and eight fixes to the seconds that follow. |
+| [readers-in-a-failover](readers-in-a-failover.md) | Must external readers wait out a dead primary's lease? | Not if their offset is durable: the standby answers, after one GET that rules out a drop. |
 | [failure-detector](failure-detector.md) | When does a read go to the standby? | When one detector for each client finds the primary silent. No read has a timer of its own. |
 | [java-slow-nodes](java-slow-nodes.md) | What does a Streams task do about a slow or unreachable primary? | What a Rust task does: it reads from the standby, and relays its writes through that. |
 | [zones-and-restarts](zones-and-restarts.md) | Where do standbys and tasks go among zones, and what happens to the slots of a node that is away? | Standbys in another zone, tasks with their primaries, and slots reserved for the node. |
@@ -182,6 +184,7 @@ either what was chosen or a target that was missed.
 | [looking-at-state](looking-at-state.md) | How does `get` find a Kafka Streams key? | It asks every partition, and stops where it cannot know the serde. |
 | [audit-log](audit-log.md) | Where does the audit log go, and what bounds it? | To the node's log. Refusals have a budget for each caller, and acts have none. |
 | [status](status.md) | What does an operator see, and what does that cost a read? | Owners report their lag, and each node keeps its last three minutes. A read pays about one more addition. |
+| [slow-tasks](slow-tasks.md) | Which tasks are behind, and what do they wait for? | Each task keeps a clock of its waits, and workers name the slowest. Only the job can know its lag. |
 | [store-misses](store-misses.md) | Which store misses its caches, without a series for each? | Each node lists its 16 worst, and `status` names them. |
 
 ## After the review of `c591417b`

@@ -1,5 +1,7 @@
-//! External reads, which come from outside a task. Only the primary answers them, from what it has applied.
+//! External reads, which come from outside a task. The primary answers them, from what it has applied.
+//! While that is silent, the standby answers those that name an offset which is durable.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,12 +16,15 @@ use tidemark_protocol::{
 };
 use tidemark_rpc::{CallError, Lane};
 
-use crate::constants::{MAX_DEAD_ROWS, RETRIES, UNPIN_TIMEOUT};
+use crate::constants::{ASK_STANDBY_AFTER, MAX_DEAD_ROWS, RETRIES, STANDBY_TIMEOUT, UNPIN_TIMEOUT};
 use crate::error::reason;
 use crate::family::Member;
 use crate::route::{IfBusy, Node, Router};
 use crate::shared::Shared;
 use crate::{Error, Range, Row, StoreSpec};
+
+/// A node, and its last word.
+type Replied = (Arc<Node>, Result<reply::Body, CallError>);
 
 /// A result, and the one offset at which all of it was read.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -193,10 +198,10 @@ impl Reader {
         let until = self.router.env().now() + self.wait;
         let attempt = |left| self.attempt(lane, read.clone(), until, left);
         let timeout = self.wait.saturating_add(self.timeout);
-        let (primary, reply) = self.router.persist(timeout, IfBusy::TimeOut, attempt).await?;
+        let (node, reply) = self.router.persist(timeout, IfBusy::TimeOut, attempt).await?;
         let answer = only_answer(reply?)?;
         let offset = Offset(answer.offset);
-        let view = View { reader: self.clone(), primary, lane, id: answer.view, offset };
+        let view = View { reader: self.clone(), node, lane, id: answer.view, offset };
         if offset < self.at_least {
             return Err(Error::malformed("it is below the offset that was named"));
         }
@@ -215,20 +220,49 @@ impl Reader {
         read: wire::StoreRead,
         until: Instant,
         limit: Duration,
-    ) -> Result<(Arc<Node>, Result<reply::Body, CallError>), CallError> {
+    ) -> Result<Replied, CallError> {
         let (env, primary) = (self.router.env(), self.router.primary(limit).await?);
         let body = self.request(read, until - env.now());
-        match self.router.call(&primary, lane, body, limit).await {
+        let mut ask_primary = pin!(self.router.call(&primary, lane, body.clone(), limit));
+        let reply = match env.timeout(ASK_STANDBY_AFTER, &mut ask_primary).await {
+            Ok(Err(error @ (CallError::Unreachable(_) | CallError::TimedOut))) => {
+                return self.ask_standby(lane, body, limit).await.ok_or(error);
+            }
+            Ok(reply) => reply,
+            Err(_) => tokio::select! {
+                biased;
+                reply = ask_primary => reply,
+                Some(answer) = self.ask_standby(lane, body, limit) => return Ok(answer),
+            },
+        };
+        match reply {
             Err(error) if reason(&error) != Some(Reason::Behind) || env.now() < until => Err(error),
-            reply => Ok((primary, reply)),
+            reply => Ok((primary.clone(), reply)),
         }
+    }
+
+    /// It refuses unless it has the offset, and finds the primary silent too. Only a primary's refusal counts.
+    async fn ask_standby(
+        &self,
+        lane: Lane,
+        body: request::Body,
+        limit: Duration,
+    ) -> Option<Replied> {
+        let is_wanted =
+            self.at_least > Offset::ZERO && self.snapshot.is_none() && self.incarnation == 0;
+        let standby = self.router.route().standby.clone().filter(|_| is_wanted)?;
+        let answer =
+            self.router.nodes.call(&standby, lane, body, limit.min(STANDBY_TIMEOUT)).await.ok()?;
+        // It may be the primary by now.
+        self.router.refresh_in_background();
+        Some((standby, Ok(answer)))
     }
 }
 
-/// The state that an answer was read from. The primary keeps it until this is dropped.
+/// The state that an answer was read from. Its node keeps it until this is dropped.
 struct View {
     reader: Reader,
-    primary: Arc<Node>,
+    node: Arc<Node>,
     /// A view belongs to one stream.
     lane: Lane,
     /// 0 if the answer left nothing out.
@@ -248,7 +282,7 @@ impl View {
             other => other == Some(Reason::Busy),
         };
         let answer = loop {
-            match router.nodes.call(&self.primary, self.lane, body.clone(), *timeout).await {
+            match router.nodes.call(&self.node, self.lane, body.clone(), *timeout).await {
                 Err(error) if is_passing(&error) && env.now() < give_up => {
                     backoff.wait(env).await;
                 }
@@ -269,11 +303,10 @@ impl Drop for View {
         if self.id == 0 {
             return;
         }
-        let (nodes, primary, lane) =
-            (self.reader.router.nodes.clone(), self.primary.clone(), self.lane);
+        let (nodes, node, lane) = (self.reader.router.nodes.clone(), self.node.clone(), self.lane);
         let unpin = request::Body::Unpin(wire::Unpin { view: self.id });
         // If this is lost, the primary lets the view go after a while.
-        let unpin = async move { _ = nodes.call(&primary, lane, unpin, UNPIN_TIMEOUT).await };
+        let unpin = async move { _ = nodes.call(&node, lane, unpin, UNPIN_TIMEOUT).await };
         self.reader.router.env().detach(unpin);
     }
 }

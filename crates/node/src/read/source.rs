@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use tidemark_env::{Env, Prefetches};
 use tidemark_protocol::{Epoch, Offset, OwnerFloor, Reason, Refusal, SnapshotId};
 use tidemark_rpc::{Binding, PREFETCHED_STORES};
-use tidemark_tree::{PartitionMeta, Snapshot, Tree, View};
+use tidemark_tree::{Forest, PartitionMeta, Snapshot, Tree, View};
 
 use super::request::{PerStore, ReadRequest, StoreRequest};
 use super::{StandbyGate, StreamViews};
@@ -30,6 +30,7 @@ pub(crate) struct Source {
 
 pub(crate) struct Sources {
     pub env: Env,
+    pub forest: Forest,
     pub registry: Arc<Registry>,
     pub claimer: Arc<Claimer>,
     pub gate: StandbyGate,
@@ -78,6 +79,9 @@ impl Sources {
             self.durable_state(&replica, store.floor, Some(read)).await
         } else {
             Box::pin(async {
+                if let Some(source) = self.durable_for_reader(&replica, store).await {
+                    return Ok(source);
+                }
                 let mut primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
                 // The primary of a dropped partition writes nothing, so it would never learn of a restore.
                 if primary.state().offsets.applied().dropped {
@@ -89,6 +93,40 @@ impl Sources {
             })
             .await
         }
+    }
+
+    /// For an external reader, while no primary can answer: durable state, if that has the offset which it names.
+    /// One that names none expects the applied state, and waits for a primary.
+    async fn durable_for_reader(
+        &self,
+        replica: &Replica,
+        store: &StoreRequest<'_>,
+    ) -> Option<Source> {
+        let at_least = store.floor.at_least;
+        let is_wanted =
+            at_least > Offset::ZERO && store.snapshot.is_none() && replica.primary().is_none();
+        let view = is_wanted.then(|| replica.tree.view())??;
+        let (own, offset, epoch) = (view.meta(), view.meta().offset, view.meta().epoch);
+        let will_do = |meta: &PartitionMeta| {
+            let is_same = (meta.incarnation, meta.store_id) == (own.incarnation, own.store_id);
+            is_same
+                && meta.exists()
+                && !meta.without_log
+                && (at_least.max(meta.ready_at)..=meta.offset).contains(&offset)
+        };
+        if !will_do(own) || !self.gate.admits_reader(replica).await {
+            return None;
+        }
+        // Only storage knows of a drop or a restore that this replica has missed. It is not refreshed, since the
+        // owner's reads would turn to files that are not here.
+        let stored = self.forest.inspect(replica.id.clone()).await.ok()??.meta?;
+        will_do(&stored).then(|| Source {
+            view: view.clone(),
+            offset,
+            epoch,
+            snapshot: None,
+            holds_batches: false,
+        })
     }
 
     /// For the owner: any durable state at or above its floor. This needs no lease.

@@ -3,6 +3,8 @@
 //! A standby that is cold or behind refuses reads while the primary is alive: they would take longer
 //! here, and use up the node's rate of GETs. It serves an owner that says it is cut off, and one that keeps repeating
 //! a read, since a primary may answer probes and no reads.
+//!
+//! It serves an external reader only while the primary is silent, or while it claims the partition itself.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -69,6 +71,14 @@ impl StandbyGate {
             return Err(Refusal::new(Reason::Unavailable, why));
         }
         if tree.has_files() { Ok(()) } else { Box::pin(self.refuse_unless_silent(task)).await }
+    }
+
+    /// Each such read takes a GET, so none is admitted while the owners' misses and the claims queue for theirs.
+    pub(super) async fn admits_reader(&self, replica: &Replica) -> bool {
+        let task = &replica.id.task;
+        self.member.role(task) != Role::None
+            && self.refuse_unless_silent(task).await.is_ok()
+            && !replica.tree.storage_gets_are_queued()
     }
 
     /// As [`Self::refuse_if_primary_alive`], but caches a silence, so that only the first reads wait.

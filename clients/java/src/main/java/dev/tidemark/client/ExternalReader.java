@@ -9,6 +9,7 @@ import dev.tidemark.client.Wire.Refusal.Reason;
 import dev.tidemark.client.Wire.Reply;
 import dev.tidemark.client.Wire.Request;
 import dev.tidemark.client.Wire.StoreRead;
+import dev.tidemark.client.route.ExternalRead;
 import dev.tidemark.client.route.Futures;
 import dev.tidemark.client.route.Retry;
 import dev.tidemark.client.route.Router;
@@ -22,8 +23,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Reads a partition's committed rows from outside its task. Only the primary answers, and nothing
- * is cached. Any thread may call it. Calls throw {@link Failure}.
+ * Reads a partition's committed rows from outside its task. The primary answers, and while that is
+ * silent, a standby that has the offset which the read names. Nothing is cached. Any thread may
+ * call it. Calls throw {@link Failure}.
  */
 public final class ExternalReader {
   /** A node refuses a request with more. */
@@ -172,9 +174,18 @@ public final class ExternalReader {
       // Half, so that the node's refusal can say how far behind it is.
       read.setWaitMs((int) TimeUnit.NANOSECONDS.toMillis(leftNanos / 2));
       var request = Request.newBuilder().setRead(read);
-      return first == null
-          ? router.call(lane, request, leftNanos, 0, primary -> node = primary)
-          : node.call(lane, request, leftNanos).exceptionallyCompose(this::unlessLost);
+      if (first != null) {
+        return node.call(lane, request, leftNanos).exceptionallyCompose(this::unlessLost);
+      }
+      var replied = ExternalRead.start(router, lane, request.build(), leftNanos);
+      var reply = replied.thenApply(this::noteNode);
+      Futures.cancelWith(reply, replied);
+      return reply;
+    }
+
+    private Reply noteNode(ExternalRead.Replied replied) {
+      node = replied.node();
+      return replied.reply();
     }
 
     /** No retry brings a view back, and it ends with its connection. */

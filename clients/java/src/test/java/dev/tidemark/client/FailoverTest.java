@@ -1,11 +1,15 @@
 package dev.tidemark.client;
 
+import static dev.tidemark.client.TestOwner.bytes;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.tidemark.client.transport.Node.Lane;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FailoverTest {
   private static TestOwner withStandby(DevCluster dev, String job) {
@@ -36,6 +40,32 @@ class FailoverTest {
       assertEquals(3, owner.keys(Range.ALL).size());
       assertTrue(owner.partition.counters().hedgedReads.sum() > 0);
       assertTrue(owner.partition.counters().standbyReads.sum() > 0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"STOP", "KILL"})
+  void theStandbyAnswersAnExternalReaderWhoseOffsetItHas(String signal) {
+    // No takeover comes within such a lease.
+    try (var dev = new DevCluster("--nodes=2", "--", "--threads=2", "--lease=40s");
+        var owner = withStandby(dev, DevCluster.newJob())) {
+      var partition = owner.put("a", "1").put("b", "2").commit().partition;
+      DevCluster.flushAndEvict(partition);
+      var route = partition.router.route();
+      var report = Wire.Request.newBuilder().setReport(Wire.Report.getDefaultInstance());
+      DevCluster.await(
+          "the standby to have the rows",
+          () -> {
+            var reply = route.standby().call(Lane.BULK, report, DevCluster.LIMIT.toNanos()).join();
+            return reply.getReport().getStatus().getMetricsOrThrow("rows") == 2;
+          });
+      dev.signalNode(signal, route.primary().address);
+      var reader = owner.client.reader(partition.id(), 2);
+      assertEquals("1", new String(reader.getAll(List.of(bytes("a"))).value().get(0)));
+      try (var rows = reader.scan(Range.ALL, true).value()) {
+        assertEquals("2", new String(rows.next().value));
+      }
+      assertEquals(route.primary(), partition.router.route().primary());
     }
   }
 

@@ -93,6 +93,15 @@ public final class Constants {
   /** How often a worker tells a node how long a job's reads have taken. */
   public static final long READ_REPORT_EVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * An external reader asks the standby too after this long. A primary that waits for the reader's
+   * offset looks the same, and that costs the standby only a refusal.
+   */
+  static final long ASK_STANDBY_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+  /** It then waits this long, so that a silent standby does not keep it from a new primary. */
+  static final long STANDBY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** A task whose reads have had no answer for this long is reported as waiting for one. */
   static final long UNANSWERED_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
