@@ -155,3 +155,14 @@ async fn a_filter_of_keys_is_loaded_only_once_gets_have_read_blocks_in_vain() {
     world.settle().await;
     assert!(successor.metric("index_filter_bytes") > lean_bytes + 10 * CARDS);
 }
+
+#[tokio::test(start_paused = true)]
+async fn keys_without_a_prefix_have_their_filter_from_the_first_get() {
+    let node = node(&World::new(1), 1 << 30);
+    let writer = node.claim().await;
+    let rows = |card| [event_key(card, 0), key(2 * card)].map(|key| (key.into(), Some(vec![7]), 0));
+    let batch = writer.batch(records((0..CARDS).flat_map(rows)), Timestamp::ZERO);
+    writer.publish(vec![batch], head(Settings::new(0, Prefix::Bytes(9)))).await.unwrap();
+    let blocks = blocks_in_vain(&node, &writer.view().unwrap(), |card| key(2 * card + 1)).await;
+    assert!(blocks < GETS / 100, "{blocks}");
+}
