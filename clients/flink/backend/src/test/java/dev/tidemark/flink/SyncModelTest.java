@@ -170,8 +170,9 @@ class SyncModelTest {
     return item;
   }
 
+  /** Many are equal, as in a list of counts. */
   private int next() {
-    return random.nextInt(1_000_000);
+    return random.nextInt(random.nextBoolean() ? 2 : 1_000_000);
   }
 
   /** Now and then more than a page of a map, and seldom more than the cache loads of a list. */
@@ -197,7 +198,16 @@ class SyncModelTest {
   private void callList(Place place) throws Exception {
     var expected = model.list(place);
     var items = several();
-    switch (random.nextInt(10)) {
+    switch (random.nextInt(13)) {
+      case 10, 11, 12 -> {
+        int dropped = random.nextInt(1 + (random.nextInt(4) == 0 ? expected.size() : 1));
+        expected.subList(0, Math.min(dropped, expected.size())).clear();
+        expected.addAll(items);
+        if (!expected.isEmpty() && random.nextInt(4) == 0) {
+          expected.set(random.nextInt(expected.size()), next());
+        }
+        list.update(objects(expected));
+      }
       case 0 -> {
         expected.clear();
         list.clear();

@@ -81,6 +81,18 @@ class WriteBackTest {
   }
 
   @Test
+  void aListThatLosesItsOldestElementAndGainsOneSendsTwoRows() throws Exception {
+    var subtask = job.sync();
+    state(subtask, 1, LIST).update(LongStream.range(0, 1000).boxed().toList());
+    subtask = job.sync(job.checkpoint(subtask, 1));
+    var next = LongStream.range(1, 1001).boxed().toList();
+    state(subtask, 1, LIST).update(next);
+    var checkpoint = job.checkpoint(subtask, 2);
+    assertTrue(writtenBytes(checkpoint) < 60, writtenBytes(checkpoint) + " bytes were sent");
+    assertIterableEquals(next, state(job.sync(checkpoint), 1, LIST).get());
+  }
+
+  @Test
   void aWindowThatEndsBeforeTheNextCheckpointSendsNothing() throws Exception {
     var subtask = job.sync();
     var timers =

@@ -30,7 +30,10 @@ final class ListSlot extends Slot {
 
   private int storedRows;
 
-  /** So many of the first elements are in the first stored rows. */
+  /** So many of the first stored rows are to be deleted. */
+  private int droppedRows;
+
+  /** So many of the first elements are in the stored rows that follow those. */
   private int cleanElements;
 
   ListSlot(CachedRows home, CacheKey prefix) {
@@ -51,10 +54,19 @@ final class ListSlot extends Slot {
     isWhole = true;
   }
 
-  /** It must be whole. */
+  /**
+   * It must be whole. Jobs mostly replace a list to drop its oldest elements and add new ones, and
+   * the rows between those stay as they are.
+   */
   void replace(Elements next) {
+    int shift = cleanElements == 0 ? 0 : Math.min(elements.shiftTo(next), cleanElements);
     elements = next;
-    cleanElements = 0;
+    droppedRows += shift;
+    cleanElements -= shift;
+    if (cleanElements <= droppedRows) {
+      // Overwriting all rows now takes no more writes.
+      droppedRows = cleanElements = 0;
+    }
   }
 
   @Override
@@ -64,14 +76,15 @@ final class ListSlot extends Slot {
 
   @Override
   long flushCost() {
-    long rows = Math.max(elements.size(), storedRows) - cleanElements;
+    long rows = Math.max(droppedRows + elements.size(), storedRows) - cleanElements;
     long valueBytes = elements.start(elements.size()) - elements.start(cleanElements);
     return rows * (ROW_COST + bytes.length) + valueBytes;
   }
 
-  /** The elements of a list that was replaced overwrite its old rows, which saves their deletes. */
+  /** Changed elements overwrite the rows that they replace, which saves the deletes. */
   @Override
   void flush(RemoteRows remote) {
+    deleteDroppedRows(remote);
     int size = elements.size();
     if (offsets.length < size) {
       offsets = Arrays.copyOf(offsets, Math.max(size, offsets.length * 3 / 2));
@@ -86,6 +99,17 @@ final class ListSlot extends Slot {
     storedRows = cleanElements = size;
     if (!isWhole) {
       dropElements();
+    }
+  }
+
+  private void deleteDroppedRows(RemoteRows remote) {
+    if (droppedRows > 0) {
+      for (int at = 0; at < droppedRows; at++) {
+        remote.put(RowKeys.withOffset(bytes, offsets[at]), null, timestamp);
+      }
+      storedRows -= droppedRows;
+      System.arraycopy(offsets, droppedRows, offsets, 0, storedRows);
+      droppedRows = 0;
     }
   }
 

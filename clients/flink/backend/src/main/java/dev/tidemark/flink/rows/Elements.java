@@ -10,6 +10,9 @@ public final class Elements {
   /** The object, and the headers of its arrays. */
   private static final int OVERHEAD_BYTES = 64;
 
+  /** {@link #shiftTo} compares no more than this many times the list's bytes. */
+  private static final int MAX_SHIFT_PASSES = 4;
+
   byte[] bytes;
   private int[] ends;
   private int size;
@@ -50,6 +53,35 @@ public final class Elements {
       longest = Math.max(longest, ends[index] - start(index));
     }
     return longest;
+  }
+
+  /**
+   * How many of its first elements must go, so that {@code next} begins with the rest. It gives up
+   * on lists that repeat themselves a lot, and then says all.
+   */
+  public int shiftTo(Elements next) {
+    int end = start(size);
+    long comparedBytes = 0;
+    for (int shift = Math.max(0, size - next.size); shift < size; shift++) {
+      int from = start(shift);
+      int mismatch = Arrays.mismatch(bytes, from, end, next.bytes, 0, next.start(size - shift));
+      if (mismatch < 0) {
+        return hasEndsOf(next, shift) ? shift : size;
+      } else if ((comparedBytes += mismatch) > (long) MAX_SHIFT_PASSES * end) {
+        break;
+      }
+    }
+    return size;
+  }
+
+  private boolean hasEndsOf(Elements next, int shift) {
+    int from = start(shift);
+    for (int index = shift; index < size; index++) {
+      if (ends[index] - from != next.ends[index - shift]) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public void add(byte[] element) {
