@@ -111,6 +111,8 @@ either what was chosen or a target that was missed.
 | [flink-speed](flink-speed.md) | How does an async operator avoid waiting for batches? | What memory can answer is answered at the call. Only misses go through Flink's buffer. |
 | [kafka-prefetch](kafka-prefetch.md) | How does a store know what a polled record will read? | It searches for a rule that explains its misses. For the rest, a job can opt in to a rehearsal. |
 | [kafka-tail](kafka-tail.md) | What limits a Streams job whose state is far larger than its memory? | The tail, so it is kept once: the overlay is an index into its packed records. |
+| [lost-streams-instance](lost-streams-instance.md) | How long do a lost Streams instance's tasks stand still? | 13 to 23 s, with a session timeout of 10 s. Its open transaction is what is left. |
+| [short-spans](short-spans.md) | How does a processor's `fetchAll` of one minute avoid the whole store? | Through the index by time, once a scan has shown that it pays. |
 | [kafka-speed](kafka-speed.md) | What is left between a Streams job and RocksDB's speed? | Waits: for pages, which are now read ahead; for the first rows of a poll; and for room in the tails. |
 | [java-off-heap](java-off-heap.md) | How does the Java client cache rows without costing the collector a third of the CPU? | In pages of direct memory, as a log that is also the CLOCK. |
 | [java-frames](java-frames.md) | What do frames, held commits and the filter give a Java job? | Frames save a tenth of its CPU. The filter saves waits. |
