@@ -21,12 +21,17 @@ A request keeps its place for as long as the bucket answers others. The congesti
 One of three nodes is killed, and 600 of 1,800 partitions are taken over, behind a proxy that limits the whole bucket. The counts are of the 35 s after the kill.
 Each pair ran at the same time, unoptimized, on three cores of a machine with a load of over 100. No answer was wrong.
 
-| writes and reads a second | | 503s | longest gap between renewals | healthy leases lost |
-| --- | --- | --- | --- | --- |
-| 100 and 500 | `30b3ca48` | 61,528 | 3.6 s | 0 |
-| | with the limiter | **2,204** | **1.6 s** | 0 |
+| writes and reads a second | | 503s | longest gap between renewals | attempts at 600 claims | claims: half, 90%, all |
+| --- | --- | --- | --- | --- | --- |
+| 200 and 1,000 | `30b3ca48` | 10,964 | 3.7 s | 1,113 | 4.1, 7.7, 10.7 s |
+| | with the limiter | **2,060** | **1.8 s** | 604 | 4.3, 10.0, 11.2 s |
+| 100 and 500 | `30b3ca48` | 61,528 | 3.6 s | 2,083 | 494 ended |
+| | with the limiter | **2,204** | **1.6 s** | 603 | 469 ended |
+| 50 and 250 | `30b3ca48` | 68,774 | 6.3 s | 376, of 309 that began | 77 ended |
+| | with the limiter | **2,114** | **1.6 s** | 600 | 70 ended |
 
-A node stops taking writes at a gap of 3.6 s. At that limit the flushes alone want more than the bucket gives, so neither had finished its takeover. Both used all 100 writes.
+A node stops taking writes at a gap of 3.6 s, so the old nodes' leases lapsed or nearly did in each row. None was revoked in these runs, though one or two had been in earlier runs of the middle row.
+The takeover is no faster, since both use every write that the bucket gives. In the last two rows the flushes alone want more than that. The new build also had [claims in turns](claim-turns.md).
 
 ## What failed
 
