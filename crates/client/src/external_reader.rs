@@ -48,6 +48,8 @@ pub struct Reader {
     /// See [`Reader::patient`].
     is_patient: bool,
     member: Option<Member>,
+    /// Of the family that it takes the partition for, or 0.
+    members_id: u64,
     wait: Duration,
     timeout: Duration,
 }
@@ -64,6 +66,7 @@ impl Reader {
             snapshot,
             is_patient,
             member: None,
+            members_id: 0,
             wait,
             timeout,
         }
@@ -76,10 +79,12 @@ impl Reader {
         Self { snapshot: Some(id), ..self }
     }
 
-    /// Reads one member of the `family` that the partition is, with that member's own keys.
+    /// Reads one member of the `family` that the partition is, with that member's own keys. Reads fail
+    /// with [`Error::Invalid`] unless it has the members and the prefix that its job declares.
     pub fn member(self, family: &StoreSpec, name: &str) -> Result<Self, Error> {
-        let member = Member { prefix: family.settings()?.prefix, tag: family.tag_of(name)? };
-        Ok(Self { member: Some(member), ..self })
+        let settings = family.settings()?;
+        let member = Member { prefix: settings.prefix, tag: family.tag_of(name)? };
+        Ok(Self { member: Some(member), members_id: settings.members_id(), ..self })
     }
 
     /// Reads durable state, as an owner does. So it also sees a store that is only half filled.
@@ -172,6 +177,7 @@ impl Reader {
         let snapshot = SnapshotId::number_or_zero(self.snapshot);
         let read = wire::StoreRead {
             incarnation: self.incarnation,
+            members_id: self.members_id,
             snapshot,
             patient: self.is_patient,
             ..read

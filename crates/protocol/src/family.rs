@@ -10,7 +10,7 @@ use crate::{Invalid, KeyRangeRef, Prefix, wire};
 pub struct Family {
     retentions_ms: [u64; Self::MAX_MEMBERS],
     members: u8,
-    names_hash: u32,
+    pub(crate) names_hash: u32,
 }
 
 impl Family {

@@ -37,6 +37,13 @@ impl Settings {
         }
     }
 
+    /// Equal for two settings under which each key belongs to the same member. 0 for an ordinary store.
+    pub fn members_id(&self) -> u64 {
+        let prefix = if let Prefix::Bytes(len) = self.prefix { len } else { u32::MAX };
+        let id = u64::from(self.family.names_hash) << u32::BITS | u64::from(prefix);
+        if self.family.is_none() { 0 } else { id }
+    }
+
     /// What caches go by.
     #[inline]
     pub fn range_prefix(&self) -> RangePrefix {

@@ -48,16 +48,69 @@ async fn a_family_that_is_malformed_or_has_changed_is_refused_and_loses_nothing(
     let mut task = open(family(members())).await.unwrap();
     task.put(Store(1), b"card", b"profile", Timestamp::ZERO).unwrap();
     task.commit(1).await.unwrap();
-    for spec in [
-        family([profile.clone(), history.clone()]),
-        family([history.clone(), StoreSpec::new("limits")]),
-        family([history, profile.retention(HOUR)]),
-        StoreSpec::new("cards").prefix_bytes(4),
-    ] {
-        assert_says(open(spec).await, "it was made with");
+    task.flush().await.unwrap();
+    let longer = family([history.clone().retention(2 * HOUR), profile.clone()]);
+    assert_says(open(longer.clone()).await, "to start over, drop the store");
+    for is_dropped in [false, true, true] {
+        if is_dropped {
+            client.drop_store(&partition("cards")).await.unwrap();
+        }
+        for spec in [
+            family([profile.clone(), history.clone()]),
+            family([StoreSpec::new("limits"), history.clone(), profile.clone()]),
+            family(members()).prefix_bytes(3),
+            StoreSpec::new("cards").prefix_bytes(4),
+        ] {
+            assert_says(open(spec).await, "declare it as it was, or under a new name");
+        }
     }
-    let mut task = open(family(members())).await.unwrap();
+    let mut task = open(longer).await.unwrap();
     assert_eq!(task.get(Store(1), b"card").await.unwrap().unwrap(), "profile");
+}
+
+/// Writes a row of one card to each store of `specs`, with the store's number for a value.
+async fn write_card(world: &World, client: &Client, specs: &[StoreSpec], stores: u8) {
+    let mut task = world.open(client, specs).await;
+    for store in 0..stores {
+        task.put(Store(store.into()), b"card\0", &[store], Timestamp::ZERO).unwrap();
+    }
+    task.commit(1).await.unwrap();
+    task.flush().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_dropped_store_does_not_become_a_family_on_the_same_changelog() {
+    let world = World::start(1, "").await;
+    let client = Client::new(world.config());
+    write_card(&world, &client, &[StoreSpec::new("cards")], 1).await;
+    client.drop_store(&partition("cards")).await.unwrap();
+    let opened = client.open(task_id(), Arc::new(world.log.clone()), &[family(members())]).await;
+    assert_says(opened, "under a new name");
+}
+
+#[tokio::test]
+async fn a_reader_that_declares_other_members_is_refused() {
+    let world = World::start(1, "").await;
+    let client = Client::new(world.config());
+    write_card(&world, &client, &[family(members())], 2).await;
+    let profiles = |spec| reader(&client, "cards", Offset::ZERO).member(&spec, "profile").unwrap();
+    for other in [family([StoreSpec::new("profile")]), family(members()).prefix_bytes(3)] {
+        let profiles = profiles(other);
+        assert_says(profiles.get(b"card\0").await, "not the family that the reader declares");
+        assert_says(profiles.scan(Range::all()).await, "not the family that the reader declares");
+    }
+    assert_eq!(profiles(family(members())).get(b"card\0").await.unwrap().value.unwrap(), [1][..]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "it was not refused")]
+async fn an_empty_cluster_refuses_to_replay_a_familys_changelog_with_other_members() {
+    let (old, new) = (World::start(1, "").await, World::start(1, "").await);
+    write_card(&old, &Client::new(old.config()), &[family(members())], 2).await;
+    let swapped = family(members().into_iter().rev());
+    let opened =
+        Client::new(new.config()).open(task_id(), Arc::new(old.log.clone()), &[swapped]).await;
+    assert_says(opened, "under a new name");
 }
 
 #[tokio::test]

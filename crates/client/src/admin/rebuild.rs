@@ -111,6 +111,14 @@ impl Client {
         };
         let own = found.as_ref().filter(|found| found.exists || found.can_be_put_back);
         let own = own.map(|found| found.settings.clone().unwrap_or_default().into());
+        if own
+            .zip(settings)
+            .is_some_and(|(own, given): (Settings, _)| own.members_id() != given.members_id())
+        {
+            return Err(Error::Invalid(format!(
+                "{partition} must keep its members, so give it no settings"
+            )));
+        }
         let settings = settings.or(own).ok_or_else(|| {
             Error::Invalid(format!("{partition} cannot tell its settings, so they must be given"))
         })?;

@@ -40,6 +40,8 @@ pub(super) struct StoreRequest<'a> {
     pub floor: OwnerFloor,
     pub view: u64,
     pub snapshot: Option<SnapshotId>,
+    /// See [`wire::StoreRead::members_id`].
+    pub members_id: u64,
     pub patient: bool,
     /// How many of the read's queries are of this store.
     pub queries: usize,
@@ -131,6 +133,7 @@ impl<'a> StoreRequest<'a> {
             },
             view: store.view,
             snapshot: SnapshotId::new(store.snapshot),
+            members_id: store.members_id,
             patient: store.patient,
             queries: 0,
         }

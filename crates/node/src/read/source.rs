@@ -80,7 +80,7 @@ impl Sources {
         } else {
             Box::pin(async {
                 if let Some(source) = self.durable_for_reader(&replica, store).await {
-                    return Ok(source);
+                    return of_members(source, store);
                 }
                 let mut primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
                 // The primary of a dropped partition writes nothing, so it would never learn of a restore.
@@ -89,7 +89,7 @@ impl Sources {
                 }
                 // The wait may be long, and the replica could not be evicted while it had a reference.
                 drop(replica);
-                external_state(&primary, store.snapshot, at_least, wait).await
+                of_members(external_state(&primary, store.snapshot, at_least, wait).await?, store)
             })
             .await
         }
@@ -158,6 +158,15 @@ pub(crate) fn prefetch_replicas(stores: &[&Arc<Binding>]) {
     let replicas: SmallVec<[Arc<Replica>; PREFETCHED_STORES]> =
         stores.iter().filter_map(|binding| binding.resolve(|| None)).collect();
     Tree::prefetch(replicas.iter().map(|replica| &replica.tree));
+}
+
+/// A reader that took a family for another would get one member's rows for another's.
+fn of_members(source: Source, store: &StoreRequest<'_>) -> Result<Source, Refusal> {
+    if [0, source.view.meta().settings.members_id()].contains(&store.members_id) {
+        return Ok(source);
+    }
+    let why = "the store is not the family that the reader declares: it has other members, or another prefix";
+    Err(Refusal::new(Reason::Invalid, why))
 }
 
 /// For an external reader, once it is at `at_least` or later: the snapshot that is `named`, or the applied

@@ -16,6 +16,8 @@ pub struct PartitionMeta {
     pub store_id: u64,
     /// The partition was dropped: this is its tombstone.
     pub dropped: bool,
+    /// Only in a tombstone: the [`Settings::members_id`] under which its changelog was written, if that is known.
+    pub dropped_members_id: Option<u64>,
     /// The owner's epoch.
     pub epoch: Epoch,
     /// The highest log epoch that has opened, if the log issues them.
@@ -96,6 +98,8 @@ impl PartitionMeta {
             incarnation: _,
             store_id: _,
             dropped: _,
+            // An earlier release drops it, and then it is not known.
+            dropped_members_id: _,
             epoch: _,
             log_epoch: _,
             owned: _,

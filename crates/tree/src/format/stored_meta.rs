@@ -75,6 +75,8 @@ pub(super) struct StoredMeta {
     catch_up_end: u64,
     #[prost(message, optional, tag = 40)]
     family: Option<wire::Family>,
+    #[prost(uint64, optional, tag = 41)]
+    dropped_members_id: Option<u64>,
 }
 
 impl StoredMeta {
@@ -84,6 +86,7 @@ impl StoredMeta {
             incarnation: meta.incarnation.0,
             store_id: meta.store_id,
             dropped: meta.dropped,
+            dropped_members_id: meta.dropped_members_id,
             epoch: meta.epoch.0,
             log_epoch: meta.log_epoch.map(|epoch| epoch.0),
             owned: meta.owned,
@@ -120,6 +123,7 @@ impl StoredMeta {
             incarnation: Incarnation(self.incarnation),
             store_id: self.store_id,
             dropped: self.dropped,
+            dropped_members_id: self.dropped_members_id,
             epoch: Epoch(self.epoch),
             log_epoch: self.log_epoch.map(LogEpoch),
             owned: self.owned,

@@ -212,6 +212,7 @@ impl NodeUnderTest {
         let (start, end) =
             (noise(random, 1).into(), random.bool().then(|| noise(random, 2).into()));
         wire::StoreRead {
+            members_id: 0,
             store: TARGET.into(),
             at_least: state.durable,
             incarnation: if random.bool() { state.incarnation } else { 0 },
