@@ -166,6 +166,8 @@ either what was chosen or a target that was missed.
 | [readers-in-a-failover](readers-in-a-failover.md) | Must external readers wait out a dead primary's lease? | Not if their offset is durable: the standby answers, after one GET that rules out a drop. |
 | [failure-detector](failure-detector.md) | When does a read go to the standby? | When one detector for each client finds the primary silent. No read has a timer of its own. |
 | [java-slow-nodes](java-slow-nodes.md) | What does a Streams task do about a slow or unreachable primary? | What a Rust task does: it reads from the standby, and relays its writes through that. |
+| [no-read-twice](no-read-twice.md) | Why did overloaded nodes get nearly twice the lookups? | Dropped reads were repeated, and a queue looked like silence or a slow node. They now get each once. |
+| [hot-task](hot-task.md) | Why did one task stop with its worker, node and disk all idle? | It had one request under way, on one thread. With several it reaches the disk's limit. |
 | [zones-and-restarts](zones-and-restarts.md) | Where do standbys and tasks go among zones, and what happens to the slots of a node that is away? | Standbys in another zone, tasks with their primaries, and slots reserved for the node. |
 | [half-working-nodes](half-working-nodes.md) | What takes the tasks from a node that is alive, but slow or out of reach? | Its neighbours probe it, and it judges itself by what they say. |
 | [takeover](takeover.md) | Why were reads slowest in the seconds when partitions were claimed? | Whole tails, downloads and purges all came at once. Each is now spread out, or off the threads that read. |
@@ -183,6 +185,7 @@ either what was chosen or a target that was missed.
 | [claim-turns](claim-turns.md) | Why did a node open only 308 of 10,240 partitions? | All claims began at once, and timed out half done. They now take turns. |
 | [storage-limiter](storage-limiter.md) | What keeps leases alive on a bucket that throttles? | Other requests follow the rate of its answers. That replaces the circuit breaker. |
 | [noisy-job](noisy-job.md) | How do jobs share a node? | One fair queue before threads, disk reads and the memory of lookups. The target is not met yet. |
+| [scheduler](scheduler.md) | How should a node order its work? | One queue of slices, by class and task, in place of six limiters. It is a design, with its first step built. |
 | [looking-at-state](looking-at-state.md) | How does `get` find a Kafka Streams key? | It asks every partition, and stops where it cannot know the serde. |
 | [audit-log](audit-log.md) | Where does the audit log go, and what bounds it? | To the node's log. Refusals have a budget for each caller, and acts have none. |
 | [status](status.md) | What does an operator see, and what does that cost a read? | Owners report their lag, and each node keeps its last three minutes. A read pays about one more addition. |

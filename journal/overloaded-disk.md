@@ -32,7 +32,7 @@ caller who gives up.
 **What it costs.** A primary whose disk is slow but busy makes a read wait up to 2 s where it waited 250 ms.
 A primary that is stuck with one read, just after another was hedged in vain, is passed over up to 8 s
 later. A primary that is silent is passed over as soon as before. A disk that needs more than 96 reads at once for its
-full rate does not reach it.
+full rate does not reach it. **Later** the cap [rose to 192](hot-task.md#what-the-cap-of-96-cost), and [hedges changed](no-read-twice.md).
 
 **Wrong guesses.** That the benchmark's habit of dropping a slow read was the cause: it drops only the first.
 And that 57,000 was the disk's limit. It was our own queue that held it there.

@@ -17,7 +17,7 @@ A node has six queues that each limit one kind of work, and none knows tasks:
 
 The operating system ranks the threads behind them. Three measurements show what that costs:
 
-- **Light tasks wait behind backlogs.** In `overload-with-standbys`, 60 to 98% of their reads take over 10 ms, where the target is 1%. Two thirds or more of a slow round trip pass before the node
+- **Light tasks wait behind backlogs.** In `overload-with-standbys`, 60 to 100% of their reads take over 10 ms, where the target is 1%. Over half of a slow round trip pass before the node
   has read the request: the window has stopped the stream, and the light task shares that with heavy ones. [Taking large reads off the connection's thread](hot-task.md) did not change that.
 - **Reads starve the flushes that they depend on.** In the full `peak` on a machine that was 1% idle, the busiest task ended 35 s behind. It had waited for a full tail for 55% of the time.
 - **A late flush wastes reads, and a late read wastes itself.** Under overload about 1% of answers came after the floor had passed them, and were asked for again.

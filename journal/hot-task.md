@@ -1,0 +1,77 @@
+# One task that is behind
+
+**Decision.** A client splits a large batch or prefetch into requests that are under way at once. A node runs each on its least busy thread, and keeps 192 reads at its disk.
+A task that still waits for most of its time gives some requests to its standby. [The clients' page](../crates/client/README.md#large-reads) has the rules.
+
+**The problem.** At three times the peak, nodes were half idle while the busiest tasks fell behind for good. A task had one request under way. The node ran that on one thread, in waves
+of 64 and 256 lookups, with at most 48 disk reads at a time. Worker, node and disk each waited for the other two: in `hot-task` the worker was busy for a fifth to a third of the time.
+
+## The result
+
+| `hot-task`, payments a second | before | after | target |
+| --- | --- | --- | --- |
+| on a disk, 32 quiet cores, release builds, one run each | 45,700 | **79,300** | 70,000, which was twice an earlier run's 35,000 |
+| on tmpfs | see below | | 156,000 |
+
+On the disk the task now waits for the disk for 78% of its time. It makes about one disk read a payment, and the disk gives about 80,000 a second. So more needs fewer reads, or a disk for each node.
+
+## Each lever
+
+A third of `hot-task`'s state, for 10 s, on four cores of which other programs took up to half. One build with switches, without LTO. The runs were made in turn, once each.
+
+| | on a disk |
+| --- | --- |
+| nothing | 45,400 |
+| the job announces its next two batches | 59,800 |
+| the client splits a batch | 57,500 |
+| that, and the node spreads the parts over its threads | 59,500 |
+| that, 192 disk reads, and the standby | 57,500 |
+| **all** | **75,900** |
+
+Splitting gives a batch about 190 disk reads at once in place of 48, and announcing keeps the disk busy while the worker computes. Both nodes share one disk here, so the standby cannot help.
+In virtual time, with a queue for each node, a batch that takes one node 20 ms takes both under 15.
+
+**On tmpfs four such cores are the limit,** and all six runs gave 72,000 to 92,000. With all levers on, the worker ran for 52% of the time, waited for a core for 45%, and slept for 3%.
+So it no longer waits for nodes. At its 5.5 µs a payment, a core of its own would give about 175,000. That is calculated, not measured.
+
+**With nodes 1 ms away,** through a proxy on the same cores: 61,200 with no lever, and 84,600 with all, against 92,100 without the proxy.
+
+**In Java,** which split its batches before too. One partition of 1.5 million rows on a disk, random gets, the old client and nodes beside the new ones:
+
+| gets a second | batches of 16 | 512 | 4,096 | 40,960 | a prefetch of 4,096 |
+| --- | --- | --- | --- | --- | --- |
+| before | 18,900 | 45,700 | 32,700 | 38,000 | 31,000 |
+| after | 18,800 | 49,900 | 79,000 | 64,500 | 88,000 |
+
+The two competed for the disk, which favours the deeper queue.
+
+## What the cap of 96 cost
+
+Twelve callers on three threads read batches of 48 blocks through the disk cache, for 1.5 s. Other programs used the same virtual disk. Thousands of reads a second, in two runs:
+
+| the cap | 48 | 96 | 96, each permit returned as its read ends | 192 | 256 | 384 |
+| --- | --- | --- | --- | --- | --- | --- |
+| alone | 62, 60 | 72, 64 | | 75, 69 | | 82, 78 |
+| beside a writer | | 45, 52 | 50, 54 | **58, 67** | 58, 57 | 71, 72 |
+| that writer's MB a second | | 342, 457 | 350, 434 | 339, 276 | 291, 323 | 243, 228 |
+
+So 96 cost 6% of the reads, and 22% beside writes. 384 gives more, but is over the device's queue of 256, where [writes once starved](overloaded-disk.md). A local NVMe disk was not measured.
+
+## What it costs
+
+- **An ordinary job pays nothing that we could measure.** `peak --scale 0.02`, both builds at once: 23,000 and 22,800 payments a core-second on tmpfs, and 18,100 for both on a disk. `failover` gave 0.5 to 3% more in four pairs.
+  Twelve fresh draws of `shapes` gave 0.94 to 1.15 times the records a core-second, and 0.99 in the median. Of the three that were overloaded, one committed 39% more, and the others 3 and 10% less.
+- **A worker that is behind pays more.** It took 6.3 µs a payment with whole batches, 7.2 with split ones, and 9.3 with announced ones. Split answers wait in a table, and an announced query is looked up twice.
+  No function has over a twentieth of that profile, but for copies. So the benchmark announces only while one task of a worker is behind, and the manual advises the same.
+- **The standby may be in another zone.** So it gets reads only from a task that has had some under way for most of the time, while its primary takes over 5 ms. Under overload of all nodes it changed nothing: 55,500 payments a second with it, and 56,300 without.
+- **A flood gains nothing.** Beside gets, batches and scans over 1 and 64 connections, `noisy_job`'s quiet job had a p99 of 6.0 to 9.1 ms, and 6.4 to 9.9 before. Its flood sends no packed reads, so those stay on their connections' threads.
+
+## Not built
+
+| option | why not |
+| --- | --- |
+| Several connections for one worker and node | Each client would need it, and old clients would gain nothing. |
+| The node splits a large read | Its answer would still come as one, and the standby could take no part. |
+| A read that begins before the last batch's writes, and repeats only the queries that those touch | It would save most of the second lookup, about 1.5 µs by the profile. It needs a new call, which jobs that announce would not use. |
+
+**A wrong guess.** That batches wasted the cap, since each keeps its 48 permits until its slowest read ends. Returning them one by one gained 2 to 10%, and would let a disk that hangs on some reads keep 48 buffers for each permit.
