@@ -79,6 +79,24 @@ async fn write_card(world: &World, client: &Client, specs: &[StoreSpec], stores:
 }
 
 #[tokio::test]
+async fn a_rebuild_changes_a_members_retention_only_while_the_log_covers_the_family() {
+    let world = World::start(1, "").await;
+    let (client, id) = (Client::new(world.config()), partition("cards"));
+    write_card(&world, &client, &[family(members())], 2).await;
+    let kept_for = |hours| {
+        family([StoreSpec::new("history").retention(hours * HOUR), StoreSpec::new("profile")])
+    };
+    let rebuild = async |hours| {
+        client.rebuild(&id, &world.log, Some(kept_for(hours).settings().unwrap()), None).await
+    };
+    let end = rebuild(2).await.unwrap();
+    world.log.trim(&id, end).await.unwrap();
+    assert_says(rebuild(3).await, "no longer covers");
+    let mut task = world.open(&client, &[kept_for(2)]).await;
+    assert_eq!(task.get(Store(1), b"card\0").await.unwrap().unwrap(), [1][..]);
+}
+
+#[tokio::test]
 async fn a_dropped_store_does_not_become_a_family_on_the_same_changelog() {
     let world = World::start(1, "").await;
     let client = Client::new(world.config());
