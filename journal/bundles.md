@@ -113,7 +113,8 @@ cargo run --release --example explore -- 1 0 lost   # one more commit, in the sc
 | migration | 3 | 2 | 387,410 |
 | all changes, two slots and a fault | 2 | 1 | 802,107 |
 
-Both tests take 31 s together on three cores.
+Both tests take 31 s together on three cores. Five scenarios were run by hand with one more commit, and broke no promise:
+takeovers (6.7 million states), snapshots (6.3), one lost object (3.9), migration (2.8) and the lost placement (2.7).
 
 **What it found.** We had thought that a rebuilt placement's term need only be well above every head's. But if the first rebuild's primary has no bundle in the bucket yet, a second rebuild sees
 the same heads, and takes the same term. That is `TermAboveBirths`. Today's `reset_placement` does it already, by each member's `born`.
