@@ -6,7 +6,6 @@ import org.apache.flink.api.common.typeutils.TypeSerializerSnapshot;
 import org.apache.flink.core.fs.Path;
 import org.apache.flink.runtime.state.CheckpointMetadataOutputStream;
 import org.apache.flink.runtime.state.filesystem.FsCheckpointStorageAccess;
-import org.apache.flink.util.StateMigrationException;
 
 /** The calls that differ between the jars, as Flink 1.20 has them. */
 public final class VersionedCalls {
@@ -32,10 +31,15 @@ public final class VersionedCalls {
     return false;
   }
 
-  /** So it refuses such a change on every backend. */
+  /** So the job's serializer is asked about the one with the TTL, and Flink's own all refuse. */
+  @SuppressWarnings("unchecked")
   public static <T> TypeSerializerSchemaCompatibility<T> fitAcrossTtl(
       TypeSerializerSnapshot<?> wanted, TypeSerializerSnapshot<?> stored) {
-    var message = "Flink 1.20 cannot add a TTL to a state or remove one: use a new state";
-    throw new IllegalStateException(message, new StateMigrationException(message));
+    var fit =
+        ((TypeSerializerSnapshot<T>) wanted)
+            .resolveSchemaCompatibility((TypeSerializerSnapshot<T>) stored);
+    return fit.isIncompatible()
+        ? fit
+        : TypeSerializerSchemaCompatibility.compatibleAfterMigration();
   }
 }
