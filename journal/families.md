@@ -18,6 +18,7 @@ one byte with the member's tag, and a suffix. Only retention differs by tag.
 | a file | Its blocks end with a prefix, if they can by twice the usual size. Its manifest entry has the bounds of each member's suffixes, or one member's keys would hide that another's rise with time. |
 | a node's reads | A get and a range of one prefix stay two lookups. Those that want the same block share one disk read, and one unpacking. |
 | the caches | They take the prefix with its tag for a prefix, so a member is cached and read ahead as a store is. |
+| compaction | Where some members outlive others, everything is compacted once the younger runs are half of the oldest, and not 0.8 of it. |
 | the Rust client | `Task` puts the tag into keys and bounds, and takes it out of answers. All below it sees only the partition. |
 
 | option | against it |
@@ -27,6 +28,69 @@ one byte with the member's tag, and a suffix. Only retention differs by tag.
 | Up to 256 members, in a shared list | Settings are copied on every read and write. Eight fit in 72 bytes, and a tag need only be a retention: see Flink below. |
 | Tags that the job numbers itself | Two members that swap their numbers would swap their rows unnoticed. So a member's tag is its position, and the settings have a hash of the names. |
 | Nodes filter a range by its tag | Every cache would have to know ranges with holes. It would spare a member's scan the network, but not the disk. |
+
+## What it gains
+
+One task at its true depth, 1.6 GB, for ten minutes after a minute's warm-up, which is about two cycles of the largest compaction. `twentieth-long` ran for five. Each is one run of a debug build,
+with [lean filters](lean-filters.md) and the disk cache in memory, on a busy machine. No answer was wrong, nor any of 11 to 13 million rows.
+
+| for each payment | Zipf 0.99 | Zipf 0.6 | long histories |
+| --- | --- | --- | --- |
+| disk reads, without a family | 1.72 | 3.87 | 4.1 in an earlier run |
+| with one | **0.88** | **1.67** | **2.41** |
+| its best minute, and its worst | 0.72, 1.03 | 1.28, 1.90 | 1.98, 2.69 |
+| the target | 0.8 | 1.6 | 2 |
+| bytes written, without and with | 1,868, 1,821 | 2,199, 2,688 | 2,408 with |
+| GB written since the preload began, without and with | 20.1, 17.7 | 22.4, 21.7 | 13.7 with |
+| filters and indexes, bytes a row, without and with | 1.42, 1.11 | 1.49, 1.15 | 1.06 with |
+
+Under Zipf 0.6 the family wrote a fifth more in those ten minutes, which had two compactions of everything. With the preload, which spans a whole retention, it wrote 3% less.
+
+`disk_hits` counted a read that two lookups share twice, and now counts it once. In runs of a minute it was within 2% of the node's read calls, as the kernel counts them. In the two long runs with a family, the kernel's count was a tenth lower, which we did not explain.
+
+CPU gains far less, where a read of the disk cache is only a copy. In `peak --scale 0.01`, with all variants at once, a family halved the disk reads (1.13 and 1.08 to 0.59 and 0.56), and the nodes took 11 and 14% less.
+But the workers took 5% more, for putting tags in and taking them out. Payments for each core rose by 4 and 7%. A real disk and an optimized build were not measured here, nor RocksDB with this layout.
+
+A job without a family did 1.07 and 1.01 times the payments for each core that it did before this change. Ten fresh draws of `bench shapes` were between 0.97 and 1.08 times the last release.
+
+Without a disk, a family may be worse. We ran `cold-cache-with-room --scale 0.02` both ways at once, on four overloaded cores, and stopped it after 200 s. Between the kill and the freeze, 3 of the family's
+17 samples had a p99 under 10 ms, and 6 of the other's 18. That is one run, and we did not look further.
+
+## What it costs
+
+A Rust job wrote one row of a member for each card, and then events at random to another. Times are those of the owner's scan of all cards' rows.
+
+| | as stores of their own | as a family |
+| --- | --- | --- |
+| 100,000 rows of 350 bytes, beside 500,000 events: the scan | 0.18, 0.17 s | 0.66, 0.54 s |
+| compacted, of 73 MB flushed | 116 MB | 258 MB |
+| 4,000 rows of 20 kB, beside 1.6 million events: the scan | 0.27, 0.29 s | 1.6, 1.9 s |
+| compacted, of 210 MB flushed | 731 MB | 1,151 MB |
+
+A member's scan costs what the family's does. And a member that is written once is rewritten with its busy neighbour.
+
+## What failed
+
+- **The first run read more than no family did:** 1.86 reads a payment. A member's range ends at the next tag, inside its prefix. The owner's cache took that for a window whose end moves, and read beyond it
+  with a second range, in every run. Caches now take the tag for part of the prefix, which gave 1.00 and 1.96.
+- **That was still above the prototype's 0.85 and 1.66.** We suspected the owner's cache, which evicts a card's two entries apart. But a model of the layout gave 0.97 and 1.90 once it was as blind as the picker is:
+  a run does not know how much of it has expired, if its members differ. So the compaction of everything came late. In the model, with no stagger:
+
+  | younger runs, as a share of the oldest | 0.8 | 0.5 | 0.3 | 0.2 | two stores |
+  | --- | --- | --- | --- | --- | --- |
+  | blocks a payment, Zipf 0.99 | 0.97 | 0.84 | 0.76 | 0.71 | 1.74 |
+  | bytes written, without the ids | 1,368 | 1,413 | 1,594 | 1,900 | 1,442 |
+  | blocks a payment, Zipf 0.6 | 1.90 | 1.58 | 1.37 | 1.25 | 4.01 |
+  | bytes written, without the ids | 1,759 | 1,840 | 2,062 | 2,478 | 1,752 |
+
+  We took 0.5, which each primary's stagger lowers to between 0.28 and 0.5. Fewer runs gained under 2%.
+- **A member is known in the log only by its position.** A review found that a reader with other members, and a replay after a drop, took one member's rows for another's. Both are refused now. A replay on an empty cluster still cannot tell.
+  A record at the start of each changelog could say, but would have to outlive retention and trims.
+
+## What stands in the way
+
+A card that the worker lacks costs a block for each run that has it: about 1.6 under Zipf 0.99, and 1.7 under 0.6. A share of 0.3 would meet both targets by the model, for a tenth more writes than two stores make. We kept the writes.
+Past that are a smaller filter in the owner, which takes half of its cache here; row counts in the filters, for long histories; and writing back an answer that took several blocks.
 
 ## For Flink
 

@@ -40,7 +40,7 @@ A node needs 128 MiB, so the smaller budgets were made by ballast in its process
 | filters and indexes, bytes a stored row | 2.59 to 2.75 | **1.32 to 1.35** |
 | disk reads a payment, with 400, 200 and 150 MB | 1.39, 1.46, 1.49 | 1.33, 1.41, 1.43 |
 
-The reads fall because the block cache gets the memory. With that nearly gone, the lean filters cost up to 0.03 reads a payment (1.51 against 1.54).
+At the end of ten minutes of the full `twentieth` it was 1.42, or 1.49 under Zipf 0.6, and 1.11 and 1.15 with [a family](families.md). The reads fall because the block cache gets the memory. With that nearly gone, the lean filters cost up to 0.03 reads a payment (1.51 against 1.54).
 
 | before: the trees' budget, MB | 49 | 42 | 36 | 28 | 25 | 19 |
 | --- | --- | --- | --- | --- | --- | --- |
