@@ -54,7 +54,7 @@ But the workers took 5% more, for putting tags in and taking them out. Payments 
 A job without a family did 1.07 and 1.01 times the payments for each core that it did before this change. Ten fresh draws of `bench shapes` were between 0.97 and 1.08 times the last release.
 
 Without a disk, a family may be worse. We ran `cold-cache-with-room --scale 0.02` both ways at once, on four overloaded cores, and stopped it after 200 s. Between the kill and the freeze, 3 of the family's
-17 samples had a p99 under 10 ms, and 6 of the other's 18. That is one run, and we did not look further.
+19 samples had a p99 under 10 ms, and 7 of the other's 19. That is one run, and we did not look further.
 
 ## What it costs
 
