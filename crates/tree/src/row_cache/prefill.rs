@@ -135,7 +135,7 @@ struct Selection {
     shape: Shape,
     prefix: RangePrefix,
     rows: BTreeMap<Key, Selected>,
-    /// For [`Shape::Keys`]: those of `rows` that an older run has too.
+    /// Those of `rows` that an older run has too.
     rewritten: BTreeSet<Key>,
     /// For [`Shape::Newest`]: each prefix that it has taken, and the key from which it is kept.
     starts: BTreeMap<Key, Key>,
@@ -193,7 +193,7 @@ impl Selection {
             let row = value.map(|value| (Bytes::copy_from_slice(value), entry.written));
             self.size_bytes += selected_bytes(entry.key, &row);
             self.rows.insert(Key::from_slice(entry.key), row);
-        } else if self.shape == Shape::Keys && self.rewritten.insert(Key::from_slice(entry.key)) {
+        } else if self.shape != Shape::All && self.rewritten.insert(Key::from_slice(entry.key)) {
             self.size_bytes += selected_bytes(entry.key, &None);
         }
     }
@@ -225,6 +225,7 @@ impl Selection {
     }
 
     async fn give_to(self, version: &SuperVersion) -> bool {
+        let is_family = !version.settings().family.is_none();
         for keys in self.known_ranges() {
             let rows = Vec::from_iter(self.rows_in(&keys).filter_map(|(key, row)| {
                 let (value, written) = row.as_ref()?;
@@ -234,10 +235,14 @@ impl Selection {
             // seconds would be evicted before that.
             let has_room = version.rows.all.protected_room_bytes() > 0;
             let by_uses = |is_hot| if is_hot && has_room { Origin::HotSet } else { Origin::Read };
+            let is_rewritten = |row: &Record<'_>| self.rewritten.contains(row.key);
+            let is_written_again = rows.len() > 1 || rows.iter().any(is_rewritten);
             let (origin, newest_rows) = match self.shape {
                 Shape::All => (Origin::Write, 0),
                 Shape::Keys => (by_uses(self.rewritten.contains(&keys.start[..])), 0),
-                Shape::Newest(limit) => (by_uses(rows.len() > 1), limit),
+                // A family's member may have a row for every key that there ever was, which would push out the hot ones.
+                Shape::Newest(_) if is_family && !is_written_again => continue,
+                Shape::Newest(limit) => (by_uses(is_written_again), limit),
             };
             version.rows.all.make_room().await;
             let bounds = (&keys.start[..], keys.end.as_deref());

@@ -175,6 +175,9 @@ pub struct SpanTable {
     pub flushed_at: Option<u32>,
     /// Whether spans that have been used are compressed as they are written.
     pub packs: bool,
+    /// Some spans lack [doubted rows](SpanTable::doubt_rows) for now. If those joined their neighbours, a
+    /// family's members would share one span, and its limit of rows.
+    pub is_in_doubt: bool,
 }
 
 impl SpanTable {
@@ -377,6 +380,7 @@ impl SpanTable {
     /// time up to that may be of either kind, so its span is forgotten. The two times differ only
     /// if a compaction has left the older runs half done.
     pub fn doubt_rows(&mut self, from: Option<Timestamp>, newest_older: Option<Timestamp>) {
+        self.is_in_doubt = true;
         self.slots.retain(|start, slot| {
             let old = slot.span.rows();
             if old.iter().all(|row| Some(row.timestamp) < from) {
@@ -513,7 +517,10 @@ impl SpanTable {
         }
         let (mut start, mut slot) =
             (Key::from_slice(start), Slot { span: Span::new(end, rows), usage });
-        let joins = |slot: &Slot, other: &Slot| !slot.span.has_rows() || !other.span.has_rows();
+        let may_join = !self.is_in_doubt;
+        let joins = |slot: &Slot, other: &Slot| {
+            may_join && !(slot.span.has_rows() && other.span.has_rows())
+        };
         if let Some((lower_start, lower)) = self.slots.range::<Key, _>(..&start).next_back()
             && lower.span.end() == Some(&start)
             && joins(&slot, lower)

@@ -105,3 +105,67 @@ async fn compactions_drop_the_rows_of_a_member_that_expires_and_keep_those_besid
     let Row { key, value, .. } = rows.last().unwrap();
     assert_eq!((key, Some(value.to_vec())), (&Bytes::from(idle_profile.0), idle_profile.1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_prefill_keeps_the_rows_of_busy_cards_and_not_the_profiles_of_all_others() {
+    let (world, busy) = (World::new(1), || (0..100 * CARDS).step_by(500));
+    let old = world.node(&Config::default(), None).with_newest_format().claim().await;
+    publish(&old, (0..100 * CARDS).map(|card| profile(card, 0)).collect()).await;
+    for time in 1..4 {
+        publish(&old, busy().flat_map(|card| [event(card, time), profile(card, time)]).collect())
+            .await;
+    }
+    let config = Config { memory_bytes: 16 << 20, gets_per_s: 10, ..Config::default() };
+    let node = world.node(&config, None).with_newest_format();
+    let view = &node.claim().await.view().unwrap();
+    world.settle().await;
+    let read = async |card| {
+        let events = KeyRange::prefix(&member_key(card, EVENT));
+        let page = view.page(&events, Direction::Reverse, 2, usize::MAX).await.unwrap();
+        let profile = view.get(&member_key(card, PROFILE).into()).await.unwrap().unwrap();
+        assert_eq!((page.rows.len(), &profile.value[..]), (2, &value(card + 3)[..]));
+    };
+    futures::future::join_all(busy().take(20).map(read)).await;
+    world.settle().await;
+    let (misses, kept_bytes) = (node.metric("miss_gets"), node.metric("row_cache_bytes"));
+    futures::future::join_all(busy().map(read)).await;
+    assert_eq!((node.metric("prefills"), node.metric("miss_gets")), (1, misses));
+    assert!(kept_bytes < 1000 * busy().count() as u64, "{kept_bytes}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hot_set_that_catches_up_with_merged_runs_keeps_each_members_rows_apart() {
+    let world = World::new(1);
+    let read = async |writer: &Writer| {
+        let view = writer.view().unwrap();
+        for card in 0..CARDS {
+            let events = KeyRange::prefix(&member_key(card, EVENT));
+            view.page(&events, Direction::Reverse, 2, usize::MAX).await.unwrap();
+            view.get(&member_key(card, PROFILE).into()).await.unwrap().unwrap();
+        }
+    };
+    let start = || world.node(&Config::default(), None).with_newest_format();
+    let writer = start().claim().await;
+    // Another card has each run's last time, since cached rows of that time may be forgotten.
+    let pay = async |time_ms| {
+        let rows = (0..CARDS).flat_map(|card| [event(card, time_ms), profile(card, time_ms)]);
+        publish(&writer, rows.chain([profile(CARDS, time_ms + 1)]).collect()).await;
+    };
+    for time_ms in [0, 2, 4] {
+        pay(time_ms).await;
+    }
+    world.settle().await;
+    for _ in 0..3 {
+        read(&writer).await;
+    }
+    world.settle().await;
+    assert_eq!(writer.view().unwrap().hot_set_files().count(), 1);
+    for time_ms in (6..26).step_by(2) {
+        pay(time_ms).await;
+    }
+    let successor = start();
+    let writer = successor.claim().await;
+    world.settle().await;
+    read(&writer).await;
+    assert_eq!((successor.metric("hot_sets_loaded"), successor.metric("row_misses")), (1, 0));
+}
