@@ -101,7 +101,7 @@ class AsyncModelTest {
   void asyncStatesEqualAModelUnderRandomCalls(long seed, boolean hasTtl, int neighbourCount)
       throws Exception {
     neighbours.add(neighbourCount);
-    Neighbours.join(job.config);
+    neighbours.join(job.config);
     var input = new Random(seed);
     var restored = new KeyedStateHandle[0];
     for (int round = 1; round <= 12; round++) {

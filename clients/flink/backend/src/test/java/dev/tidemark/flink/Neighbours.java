@@ -1,10 +1,12 @@
 package dev.tidemark.flink;
 
+import dev.tidemark.client.DevCluster;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.flink.api.common.state.ValueStateDescriptor;
 import org.apache.flink.api.common.typeutils.base.StringSerializer;
 import org.apache.flink.configuration.Configuration;
@@ -16,14 +18,18 @@ import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
  * idle. One leaves the caches of a test's job 512 KiB, and two leave them nothing.
  */
 public final class Neighbours implements AutoCloseable {
+  private static final AtomicInteger CLIENTS = new AtomicInteger();
+
   final List<TestJob> jobs = new ArrayList<>();
   final List<AbstractKeyedStateBackend<Integer>> subtasks = new ArrayList<>();
 
-  /** Makes the job with these settings share the neighbours' memory. */
-  public static Configuration join(Configuration job) {
-    // Jobs that differed only in their memory would share the largest.
+  /** Jobs share a client, and whatever memory it has grown to, unless their timeouts differ. */
+  private final Duration timeout = DevCluster.LIMIT.plusMillis(CLIENTS.incrementAndGet());
+
+  /** Makes the job with these settings share the neighbours' memory, which no other test has. */
+  public Configuration join(Configuration job) {
     return job.set(TidemarkOptions.MEMORY, new MemorySize(Settings.MIN_MEMORY_BYTES))
-        .set(TidemarkOptions.HEDGE_AFTER, Duration.ofMillis(11));
+        .set(TidemarkOptions.REQUEST_TIMEOUT, timeout);
   }
 
   public void add(int count) throws Exception {

@@ -89,7 +89,7 @@ class SyncModelTest {
   void syncStatesEqualAModelUnderRandomCalls(int neighbourCount) throws Exception {
     random = new Random(3 * SEED + neighbourCount);
     neighbours.add(neighbourCount);
-    Neighbours.join(job.config);
+    neighbours.join(job.config);
     open();
     for (int round = 1; round <= ROUNDS; round++) {
       call(CALLS_PER_ROUND / 2);

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
-import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
 import dev.tidemark.flink.prefetch.Prefetcher;
 import java.nio.file.Path;
@@ -28,7 +27,6 @@ import org.apache.flink.api.java.tuple.Tuple3;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.configuration.ExternalizedCheckpointRetention;
-import org.apache.flink.configuration.MemorySize;
 import org.apache.flink.configuration.RestartStrategyOptions;
 import org.apache.flink.configuration.StateBackendOptions;
 import org.apache.flink.configuration.StateRecoveryOptions;
@@ -102,10 +100,11 @@ class SyncPrefetchTest implements FlushesReleases {
     return new SplittableRandom(number % KEYS).nextLong();
   }
 
+  /** With the usual settings it could get an earlier test's memory, in which its state fits. */
   private static Configuration newJob() {
-    return SuiteBackend.newJob()
+    return new Neighbours()
+        .join(SuiteBackend.newJob())
         .set(StateBackendOptions.STATE_BACKEND, TidemarkStateBackendFactory.class.getName())
-        .set(TidemarkOptions.MEMORY, new MemorySize(Settings.MIN_MEMORY_BYTES))
         .set(TidemarkOptions.SHARDS, 4);
   }
 
@@ -116,6 +115,7 @@ class SyncPrefetchTest implements FlushesReleases {
 
   private void assertFewReadsHaveWaited(JobID job) {
     var gauge = (Gauge<?>) metrics.findMetric(job, "nodeRequests").orElseThrow();
+    assertTrue((long) gauge.getValue() > 0, "its state has fitted its memory");
     assertTrue((long) gauge.getValue() < KEYS / 2, gauge.getValue() + " reads have waited");
   }
 

@@ -117,7 +117,7 @@ class WriteBackTest {
 
   @Test
   void aHotValueStaysWhileColdOnesPassThrough() throws Exception {
-    Neighbours.join(job.config);
+    neighbours.join(job.config);
     var subtask = job.sync();
     for (int key = 1; key <= 10_000; key++) {
       state(subtask, key, VALUE).update(new byte[1000]);
@@ -159,7 +159,7 @@ class WriteBackTest {
     long allBytes = Settings.MIN_MEMORY_BYTES / 4;
     neighbours.add(1);
     var idle = neighbours.jobs.get(0);
-    Neighbours.join(job.config);
+    neighbours.join(job.config);
     var subtask = job.sync();
     for (int checkpoint = 1; checkpoint <= 4; checkpoint++) {
       Neighbours.fill(subtask);
@@ -176,7 +176,7 @@ class WriteBackTest {
   @Test
   void aFlushThatStopsHalfWayFailsTheTaskAndAllLaterCheckpoints() throws Exception {
     try (var dev = new DevCluster("--nodes=1", "--", "--threads=2", "--lease=60s")) {
-      Neighbours.join(job.config).set(TidemarkOptions.NODES, dev.nodes());
+      neighbours.join(job.config).set(TidemarkOptions.NODES, dev.nodes());
       var subtask = job.sync();
       var value = state(subtask, 0, VALUE);
       dev.signalStorage("STOP");

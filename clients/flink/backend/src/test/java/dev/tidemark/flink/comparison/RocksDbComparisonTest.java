@@ -89,7 +89,7 @@ class RocksDbComparisonTest implements FlushesReleases {
     for (int part = 1; part <= PARTS; part++) {
       long until = part * PART_PAYMENTS - (part == PARTS ? 0 : random.nextLong(PART_PAYMENTS / 2));
       if (part == PARTS / 2 + 1) {
-        Neighbours.join(config);
+        neighbours.join(config);
       }
       if (part == lostPart) {
         // It migrates and writes all the rest, and leaves no checkpoint that is used.
