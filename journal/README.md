@@ -109,6 +109,8 @@ either what was chosen or a target that was missed.
 | [flink-checkpoints](flink-checkpoints.md) | What is a Flink checkpoint, and who deletes it? | A snapshot of each fixed shard. Flink's deletes and aborts release them, and a sweep releases the rest once their checkpoint's metadata is gone. |
 | [flink-prefetch](flink-prefetch.md) | How does a sync operator avoid a round trip for each miss? | It reads the keys of the records that wait in Flink's current network buffer. |
 | [flink-rows](flink-rows.md) | How do Flink's states become rows? | In one layout for both APIs, with a row for each element, entry and timer. |
+| [flink-write-back](flink-write-back.md) | Must every version of a row leave a Flink task? | No. A cache of bytes on the heap sends the last one before each checkpoint. Nexmark rose from 1.06 to 1.29 times RocksDB, where the target is 1.6. |
+| [flink-deferred-releases](flink-deferred-releases.md) | Must a release cost PUTs of its own? | No. It rides on the next snapshot, and is confirmed later. |
 | [flink-speed](flink-speed.md) | How does an async operator avoid waiting for batches? | What memory can answer is answered at the call. Only misses go through Flink's buffer. |
 | [kafka-prefetch](kafka-prefetch.md) | How does a store know what a polled record will read? | It searches for a rule that explains its misses. For the rest, a job can opt in to a rehearsal. |
 | [kafka-tail](kafka-tail.md) | What limits a Streams job whose state is far larger than its memory? | The tail, so it is kept once: the overlay is an index into its packed records. |
