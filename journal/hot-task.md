@@ -11,30 +11,31 @@ of 64 and 256 lookups, with at most 48 disk reads at a time. Worker, node and di
 | `hot-task`, payments a second | before | after | target |
 | --- | --- | --- | --- |
 | on a disk, 32 quiet cores, release builds, one run each | 45,700 | **79,300** | 70,000, which was twice an earlier run's 35,000 |
-| on tmpfs | see below | | 156,000 |
+| on tmpfs, a third of the state, four nearly quiet cores, no LTO, one run each | 143,100 | **203,500** | 156,000, which was twice an earlier run's 78,000 |
+| the same with nodes 1 ms away, through a proxy on those cores | 106,900 | **184,400** | no less |
+
+**That is 1.7, 1.4 and 1.7 times, and not twice.** The figures pass the targets only because the host was faster than in those earlier runs. Distance still costs 9%, where it cost 25.
+
+On tmpfs the worker is now busy for 85% of the time, at 4.2 µs a payment, so its core allows 240,000. Without prefetches it takes 3.0. Twice the old rate needs a cheaper way to announce.
 
 On the disk the task now waits for the disk for 78% of its time. It makes about one disk read a payment, and the disk gives about 80,000 a second. So more needs fewer reads, or a disk for each node.
 
 ## Each lever
 
-A third of `hot-task`'s state, for 10 s, on four cores of which other programs took up to half. One build with switches, without LTO. The runs were made in turn, once each.
+A third of `hot-task`'s state, for 10 s, on four cores. One build with switches, without LTO. The runs were made in turn, once each. During those on the disk, other programs took up to half of the cores.
 
-| | on a disk |
-| --- | --- |
-| nothing | 45,400 |
-| the job announces its next two batches | 59,800 |
-| the client splits a batch | 57,500 |
-| that, and the node spreads the parts over its threads | 59,500 |
-| that, 192 disk reads, and the standby | 57,500 |
-| **all** | **75,900** |
+| | on a disk | on tmpfs |
+| --- | --- | --- |
+| nothing | 45,400 | 143,100 |
+| the job announces its next two batches | 59,800 | 209,700 |
+| the client splits a batch | 57,500 | 133,400 |
+| that, and the node spreads the parts over its threads | 59,500 | 175,100 |
+| that, 192 disk reads, and the standby | 57,500 | |
+| **all** | **75,900** | **203,500** |
 
+On tmpfs, splitting pays only if the node has threads for the parts, and announcing alone is as good as all.
 Splitting gives a batch about 190 disk reads at once in place of 48, and announcing keeps the disk busy while the worker computes. Both nodes share one disk here, so the standby cannot help.
 In virtual time, with a queue for each node, a batch that takes one node 20 ms takes both under 15.
-
-**On tmpfs four such cores are the limit,** and all six runs gave 72,000 to 92,000. With all levers on, the worker ran for 52% of the time, waited for a core for 45%, and slept for 3%.
-So it no longer waits for nodes. At its 5.5 µs a payment, a core of its own would give about 175,000. That is calculated, not measured.
-
-**With nodes 1 ms away,** through a proxy on the same cores: 61,200 with no lever, and 84,600 with all, against 92,100 without the proxy.
 
 **In Java,** which split its batches before too. One partition of 1.5 million rows on a disk, random gets, the old client and nodes beside the new ones:
 
