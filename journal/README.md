@@ -114,6 +114,7 @@ either what was chosen or a target that was missed.
 | [flink-speed](flink-speed.md) | How does an async operator avoid waiting for batches? | What memory can answer is answered at the call. Only misses go through Flink's buffer. |
 | [kafka-prefetch](kafka-prefetch.md) | How does a store know what a polled record will read? | It searches for a rule that explains its misses. For the rest, a job can opt in to a rehearsal. |
 | [kafka-tail](kafka-tail.md) | What limits a Streams job whose state is far larger than its memory? | The tail, so it is kept once: the overlay is an index into its packed records. |
+| [tails-in-a-file](tails-in-a-file.md) | Where does a Streams tail wait for object storage? | In a temporary file, once a node has applied it. That gains 1.4 to 2 times on slow storage. |
 | [lost-streams-instance](lost-streams-instance.md) | How long do a lost Streams instance's tasks stand still? | 13 to 23 s, with a session timeout of 10 s. Its open transaction is what is left. |
 | [short-spans](short-spans.md) | How does a processor's `fetchAll` of one minute avoid the whole store? | Through the index by time, once a scan has shown that it pays. |
 | [kafka-speed](kafka-speed.md) | What is left between a Streams job and RocksDB's speed? | Waits: for pages, which are now read ahead; for the first rows of a poll; and for room in the tails. |
