@@ -244,6 +244,7 @@ either what was chosen or a target that was missed.
 | [shapes](shapes.md) | How is the next cliff found before a user finds it? | By random workloads that are data, checked against a model and run on RocksDB too. |
 | [kafka-matrix](kafka-matrix.md) | Does the Streams client hold on every version, guarantee and protocol, while brokers fail? | One command runs every cell. The results are there. |
 | [kafka-example](kafka-example.md) | How is a Streams job compared with itself on RocksDB? | By a job whose output depends on its input alone. |
+| [ci-time](ci-time.md) | Why did CI take 40 to 50 minutes? | Its tests waited in turn. They now run in 13 lanes at once. |
 | [build-time](build-time.md) | Why did the first build take over five minutes? | Fat LTO on one core. It is now the profile `optimized`. |
 | [profile-guided-build](profile-guided-build.md) | What does the compiler gain from real counts? | A tenth, on new workloads too. Each build trains on processes that exit cleanly. |
 | [first-speed-levers](first-speed-levers.md) | What did the profile, fewer segments, the filter and reading runs at once give together? | 1.23 times in `peak` and 1.12 in `spread`, where the target is 2. |

@@ -1,0 +1,29 @@
+# Why did CI take 40 to 50 minutes?
+
+**The problem.** Every change waited for it, and nothing printed where the time went.
+
+**What we found.** All of it needs about 10,500 core-seconds, which is under six minutes of 32 cores. The rest was waiting in turn. Cargo ran 76 test programs one after
+the other, Maven ran module after module with two or three JVMs, and the lints came before any test. Most tests of real processes use less than one core.
+
+**The change.** `scripts/test` builds Rust and Java side by side, and then runs 13 lanes at once. It prints each step's time and CPU. No test was dropped. Flink 1.20's tests and the model of bundles are new.
+
+| option | verdict |
+| --- | --- |
+| `cargo nextest`, which gives each test a process and starts the longest first | Chosen. Doctests are a step of the lint lane. |
+| One Maven with `-T` | A module's tests still wait for those of the modules that it uses. |
+| **A Maven for each lane, each with its own build folder** | Chosen. Downloads come first and in turn, since two Mavens must not fetch one file at once. |
+| Cores of its own for each lane | Not tried. Lanes end at different times, and their cores would then idle. |
+| **The lowest priority for all that only computes** | Chosen: the simulations, the model and the lints. Tests with deadlines keep their cores. |
+
+## What ran differently, and failed
+
+The first runs were on a machine with a load of 100 to 260, which made them a good search for races. No test is retried.
+
+| test | cause |
+| --- | --- |
+| Flink's `CheckpointTest` | It depended on [the order of classes](flink-versions.md#on-the-way). |
+| The Java core's `LayersTest` | It knew test classes only by the default folder's name. |
+| `an_open_waits_for_a_topic_that_is_just_being_made` | The test and the product both raced the topic's creation. |
+| Streams' `OutageTest` | A real fault: after a commit that left the tails full, a thread did not poll. |
+| `large_rows_and_floods_neither_take_the_smallest_node_past_its_memory_nor_stop_a_writer`, and the example's `FaultTest` | 21 refusals where 20 are allowed, and a job that did not catch up. Both had a fraction of the cores that they need, beside simulations at the same priority. We changed the priorities, and not the tests. |
+
