@@ -41,7 +41,8 @@ A trace gave each GET its cause. Unless a row says otherwise, a task has three p
   so it could stand in for it. That was not built, since one commit for a whole node would share the check anyway.
 - For half a minute after a node has left, each survivor also reads about 10 manifests a second. That is probably the scan for its orphans.
 - **Write amplification** rose from 2.42 to 2.65, but fewer hot sets are saved, so PUTs carry less.
-- Nodes with disks keep no young run, which a test checks. Their scenarios were not run again.
+- Nodes with disks keep no young run, which a test checks. In four runs of `peak --scale 0.004`, trees had at most 9 runs before and after. Write amplification was 2.4 to 3.0 before, and 2.3 to 3.3 after,
+  so those runs are too small to show a difference. The larger scenarios with disks were not run again.
 
 ### The time until tasks are served
 
@@ -52,6 +53,8 @@ A trace gave each GET its cause. Unless a row says otherwise, a task has three p
 | with hedges that are sent again, and leaner filters | 0.9, 1.4, 1.4 | 2.3, 3.3, 3.8 |
 | with families | 0.8, 1.2, 1.5 | 2.3, 3.2, 3.7; then waits of **10.8** |
 | with the two fixes for families | 0.8, 1.2, 1.3 | 1.8, 2.4, 2.6; then waits of 4.2 |
+
+With all of these, `cold-cache` served all tasks 1.3 s after the kill and 3.7 s after the freeze, which was its longest wait. Its start had waits of 14.5 s, and two survivors' merges took 78 GETs a second.
 
 **Young runs do not shorten a takeover.** Its GETs already went before those of merges. It needs two or three for each partition, which [images](images.md) cut to one.
 
