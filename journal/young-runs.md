@@ -59,7 +59,7 @@ With all of these, `cold-cache` served all tasks 1.3 s after the kill and 3.7 s 
 **Young runs do not shorten a takeover.** Its GETs already went before those of merges. It needs two or three for each partition, which [images](images.md) cut to one.
 
 **The 5.0 s were not the cache's.** A read that was under way as its primary froze was hedged at once. The cold standby refused it, since its own probe takes half a second, and the read then waited out its timeout.
-The Rust client now sends such a hedge again. The Java client still hedges only once.
+Both clients now send such a hedge again.
 
 **Families brought two faults.** A prefill took each card's profile for a prefix worth keeping, so the cold cards' pushed out the busy ones, and the start took 23 s.
 And while a hot set caught up, a span whose rows were in doubt was empty for a moment, and joined its neighbour. The history's limit of ten rows then counted the profile too, and the next read missed.
