@@ -16,7 +16,8 @@ use crate::format::{FENCES, MANIFESTS, Paths};
 use crate::gc::DeletionQueue;
 use crate::inspect;
 use crate::inspect::{FileSummary, ListPosition, ManifestSummary, PartitionList, StoredPartition};
-use crate::manifest::{VersionSet, VersionSets};
+use crate::manifest::per_partition::PerPartition;
+use crate::manifest::{ManifestStore, VersionSet, VersionSets};
 use crate::resources::{
     BlockCachePurge, FileCache, ObsoleteFiles, Purpose, Rank, ReadMemory, Resources, purge_loop,
 };
@@ -30,6 +31,7 @@ use crate::warm::{FillBudget, Lane, Lanes, Warmers, prefill_loop, refill_loop};
 #[derive(Clone)]
 pub struct Forest {
     resources: Arc<Resources>,
+    store: Arc<dyn ManifestStore>,
     open_ssts: Arc<OpenSsts>,
     row_caches: Arc<RowCaches>,
     replicas: Arc<VersionSets>,
@@ -55,7 +57,8 @@ impl Forest {
             Arc::new(RowCaches::new(memory.clone(), config.memory_bytes, disk.is_some()));
         let (open_ssts, replicas) = (Arc::<OpenSsts>::default(), Arc::<VersionSets>::default());
         let warmers = Arc::<Warmers>::default();
-        let deletions = DeletionQueue::new(env.clone());
+        let store: Arc<dyn ManifestStore> = Arc::new(PerPartition);
+        let deletions = DeletionQueue::new(env.clone(), store.clone());
         let evict_indexes = index_eviction_loop(env.clone(), memory.clone(), open_ssts.clone());
         let refill = refill_loop(env.clone(), Arc::downgrade(&resources), warmers.clone());
         let prefill =
@@ -71,7 +74,17 @@ impl Forest {
         resources.own(tasks);
         let fill_budget = FillBudget::new(env.clone());
         let lanes = Lane::all(&resources, &fill_budget);
-        Self { resources, open_ssts, row_caches, replicas, warmers, lanes, fill_budget, deletions }
+        Self {
+            resources,
+            store,
+            open_ssts,
+            row_caches,
+            replicas,
+            warmers,
+            lanes,
+            fill_budget,
+            deletions,
+        }
     }
 
     /// Gives it the way to learn the cluster's format. From format 3 on, each manifest has a spare.
@@ -83,7 +96,7 @@ impl Forest {
     pub fn tree(&self, partition: PartitionId) -> Tree {
         let io =
             PartitionIo::new(self.resources.clone(), self.open_ssts.clone(), Paths::new(partition));
-        let versions = VersionSet::new(io, &self.row_caches, &self.replicas);
+        let versions = VersionSet::new(io, self.store.clone(), &self.row_caches, &self.replicas);
         Tree(TreeInner::new(versions, &self.warmers, self.lanes.clone()))
     }
 
@@ -104,7 +117,7 @@ impl Forest {
 
     /// The manifest that is in storage, unless the partition never had one.
     pub async fn inspect(&self, partition: PartitionId) -> Result<Option<ManifestSummary>, Error> {
-        inspect::summarize_manifest(&self.resources, &Paths::new(partition)).await
+        inspect::summarize_manifest(&*self.store, &self.resources, &Paths::new(partition)).await
     }
 
     /// What a listing says of it. It takes little more memory than the manifest's bytes, but `with_snapshots`.
@@ -113,12 +126,13 @@ impl Forest {
         partition: PartitionId,
         with_snapshots: bool,
     ) -> Result<StoredPartition, Error> {
-        inspect::describe(&self.resources, &Paths::new(partition), with_snapshots).await
+        inspect::describe(&*self.store, &self.resources, &Paths::new(partition), with_snapshots)
+            .await
     }
 
     /// The files that the present rows do not need, and that a snapshot or an earlier state does.
     pub async fn kept_files(&self, partition: PartitionId) -> Result<Vec<FileSummary>, Error> {
-        inspect::kept_files(&self.resources, &Paths::new(partition)).await
+        inspect::kept_files(&*self.store, &self.resources, &Paths::new(partition)).await
     }
 
     /// The path of a file that has some of the rows of `stored`, and that is `reported`, marked as corrupt, or
@@ -129,12 +143,19 @@ impl Forest {
         stored: StoredPartition,
         reported: Vec<String>,
     ) -> Result<Option<String>, Error> {
-        inspect::find_damaged_file(&self.resources, Paths::new(partition), stored, reported).await
+        inspect::find_damaged_file(
+            &*self.store,
+            &self.resources,
+            Paths::new(partition),
+            stored,
+            reported,
+        )
+        .await
     }
 
     /// Lists the partition's files, and reads its manifest.
     pub async fn find_garbage(&self, partition: PartitionId) -> Result<inspect::Garbage, Error> {
-        inspect::find_garbage(&self.resources, &Paths::new(partition)).await
+        inspect::find_garbage(&*self.store, &self.resources, &Paths::new(partition)).await
     }
 
     /// The partitions that have had a PUT since the last call which may yet land, and leave an orphan.
@@ -144,7 +165,7 @@ impl Forest {
 
     /// Reads a whole file and checks it against its manifest. `None` if that does not name it.
     pub async fn check_file(&self, path: &str) -> Result<Option<FileSummary>, Error> {
-        inspect::check_file(&self.resources, path).await
+        inspect::check_file(&*self.store, &self.resources, path).await
     }
 
     /// For the lookups of one request.

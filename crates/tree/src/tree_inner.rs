@@ -10,7 +10,7 @@ use tidemark_limits::SingleFlight;
 use tidemark_protocol::SnapshotId;
 
 use crate::error::Error;
-use crate::manifest::{VersionSet, read_manifest};
+use crate::manifest::{ManifestStore, VersionSet};
 use crate::open_snapshots::OpenSnapshots;
 use crate::read::{OutdatedCheck, View};
 use crate::resources::Priority;
@@ -31,8 +31,11 @@ impl TreeInner {
     pub fn new(versions: Arc<VersionSet>, warmers: &Arc<Warmers>, lanes: Lanes) -> Arc<Self> {
         Arc::new_cyclic(|tree: &Weak<Self>| Self {
             warmer: Warmer::new(versions.clone(), warmers, lanes),
+            outdated: Arc::new(NewestManifest {
+                tree: tree.clone(),
+                store: versions.store.clone(),
+            }),
             versions,
-            outdated: Arc::new(tree.clone()),
             refreshes: SingleFlight::default(),
             open_snapshots: OpenSnapshots::default(),
         })
@@ -74,8 +77,13 @@ impl TreeInner {
 }
 
 /// A view may outlive its tree. Otherwise the tree is refreshed, so that a retry gets a newer view.
+struct NewestManifest {
+    tree: Weak<TreeInner>,
+    store: Arc<dyn ManifestStore>,
+}
+
 #[async_trait]
-impl OutdatedCheck for Weak<TreeInner> {
+impl OutdatedCheck for NewestManifest {
     async fn is_outdated(&self, version: &Version, path: &str) -> Result<bool, Error> {
         let needs_it = |newest: &Version| match version.is_snapshot {
             true => {
@@ -89,9 +97,9 @@ impl OutdatedCheck for Weak<TreeInner> {
                 && (newest.generation, newest.number) != (version.generation, version.number)
                 && !needs_it(newest)
         };
-        let Some(tree) = self.upgrade() else {
+        let Some(tree) = self.tree.upgrade() else {
             let io = &version.io;
-            let stored = read_manifest(&io.resources, &io.paths, Priority::Read).await?;
+            let stored = self.store.read(&io.resources, &io.paths, Priority::Read).await?;
             return Ok(stored.is_some_and(|manifest| outdates(&Version::load(io, manifest))));
         };
         tree.refresh().await?;

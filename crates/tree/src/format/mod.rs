@@ -14,6 +14,7 @@ mod hot_set;
 mod index;
 mod index_filter;
 mod live_files;
+mod location;
 mod lz4_prefix;
 mod manifest;
 mod manifest_head;
@@ -42,6 +43,7 @@ pub(crate) use self::hot_set::{BundledIndex, HotSetPart, StoredEntry};
 pub(crate) use self::index::{BlockHandle, Index, IndexGroup};
 pub(crate) use self::index_filter::IndexFilter;
 pub(crate) use self::live_files::{Kept, NamesFiles, live_files};
+pub(crate) use self::location::Location;
 pub(crate) use self::manifest::{
     FlushId, HOT_SET_REVISION, HotSetInfo, MAX_RUNS, Manifest, Predecessor, RunInfo, SetAside,
     StoredManifestUpdate,

@@ -3,9 +3,10 @@
 use tidemark_protocol::PartitionId;
 
 use super::abbreviated_key;
+use super::location::Location;
 use super::manifest::{Manifest, UNKNOWN_FORMAT};
 use super::manifest_outline::Outline;
-use super::sst_meta::SstId;
+use super::sst_meta::{SstId, SstMeta};
 use crate::error::{Error, Problem};
 
 /// The folder of all manifests.
@@ -45,6 +46,10 @@ impl Paths {
     /// It has no spare capacity, since each open file keeps its path, and so does each that waits to be deleted.
     pub fn file(&self, id: SstId) -> String {
         [self.folder.as_str(), &id.to_string()].join("/")
+    }
+
+    pub fn locate(&self, file: &SstMeta) -> Location<'static> {
+        Location::of(self.file(file.id()), file)
     }
 
     /// The inverse of [`Paths::file`].

@@ -97,9 +97,14 @@ pub struct SstMeta {
 }
 
 impl SstMeta {
+    /// For a file of which only the name is known, as from a listing.
+    pub fn of_id(id: SstId) -> Self {
+        Self { generation: id.generation.0, nonce: id.nonce, ..Self::default() }
+    }
+
     /// Without all but its name.
     pub fn only_id(&self) -> Self {
-        Self { generation: self.generation, nonce: self.nonce, ..Self::default() }
+        Self::of_id(self.id())
     }
 
     pub fn id(&self) -> SstId {

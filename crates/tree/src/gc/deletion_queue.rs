@@ -1,21 +1,18 @@
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::StreamExt;
 use parking_lot::Mutex;
 use tidemark_env::{Backoff, Env, Instant, Spawned};
-use tidemark_protocol::PartitionId;
 use tokio::sync::{Notify, mpsc};
 
 use crate::constants::{
-    DELETE_BACKOFF, DELETE_BATCH_FILES, DELETE_LINGER_PART, DELETE_MANIFESTS_AT_ONCE,
-    DELETE_RETRY_BATCHES, DELETE_WARNING_INTERVAL, DELETION_QUEUE_FILES, SLOW_DELETE,
+    DELETE_BACKOFF, DELETE_BATCH_FILES, DELETE_LINGER_PART, DELETE_RETRY_BATCHES,
+    DELETE_WARNING_INTERVAL, DELETION_QUEUE_FILES, SLOW_DELETE,
 };
-use crate::error::Error;
-use crate::format::{Paths, live_files, partition_of};
-use crate::manifest::read_manifest;
-use crate::resources::{Deletion, Priority, Resources};
+use crate::format::partition_of;
+use crate::manifest::ManifestStore;
+use crate::resources::{Deletion, Resources};
 
 /// Without a disk cache, the checks before deletes take about this part of the GET budget.
 const DELETE_CHECK_GETS_PART: u32 = 16;
@@ -30,6 +27,7 @@ const DELETE_ROUND_FILES: usize = 64 * DELETE_BATCH_FILES;
 /// retried separately, so that they delay no others.
 pub struct DeletionQueue {
     env: Env,
+    store: Arc<dyn ManifestStore>,
     retries: Mutex<Retries>,
     added: Notify,
 }
@@ -43,8 +41,8 @@ struct Retries {
 }
 
 impl DeletionQueue {
-    pub fn new(env: Env) -> Arc<Self> {
-        Arc::new(Self { env, retries: Mutex::default(), added: Notify::new() })
+    pub fn new(env: Env, store: Arc<dyn ManifestStore>) -> Arc<Self> {
+        Arc::new(Self { env, store, retries: Mutex::default(), added: Notify::new() })
     }
 
     /// Starts to delete what comes out of `queued`, until the tasks are dropped.
@@ -132,7 +130,7 @@ async fn delete_round(
     for some in partitions.chunks(at_once) {
         let next_step = queue.env.now() + interval * some.len() as u32;
         for batch in some.concat().chunks(DELETE_BATCH_FILES) {
-            if let Err((failed, _)) = delete(resources, batch).await {
+            if let Err((failed, _)) = delete(&*queue.store, resources, batch).await {
                 queue.add_retries(failed);
             }
         }
@@ -154,7 +152,7 @@ async fn retry_loop(queue: Arc<DeletionQueue>, resources: Weak<Resources>) {
                 let (batch, later) = rest.split_at(rest.len().min(batch_files).min(most_files));
                 let began = env.now();
                 rest = later;
-                let deleted = delete(&resources, batch).await;
+                let deleted = delete(&*queue.store, &resources, batch).await;
                 // Without bulk deletes each file takes its time, and a large batch always times out.
                 most_files = match (env.now() - began < SLOW_DELETE, &deleted) {
                     (true, _) => (2 * most_files).min(DELETE_BATCH_FILES),
@@ -179,33 +177,23 @@ async fn retry_loop(queue: Arc<DeletionQueue>, resources: Weak<Resources>) {
     }
 }
 
-/// Deletes those of `paths` that are not among the [`live_files`] of their manifests in storage. Returns
-/// those to retry, and why.
+/// Deletes those of `paths` that no stored manifest needs. Returns those to retry, and why.
 ///
 /// No file is deleted anywhere else. No manifest that a node writes names an obsolete file, but one that an
 /// operator restores may. For the same reason a partition keeps all its files while its manifest is corrupt.
 async fn delete(
+    store: &dyn ManifestStore,
     resources: &Weak<Resources>,
     paths: &[String],
 ) -> Result<(), (Vec<String>, String)> {
     let Some(resources) = resources.upgrade() else { return Ok(()) };
-    let mut by_partition: BTreeMap<PartitionId, Vec<String>> = BTreeMap::new();
-    for path in paths {
-        let partition = partition_of(path).expect("a file is in its partition's folder");
-        by_partition.entry(partition).or_default().push(path.clone());
-    }
-    let fetch = |(partition, paths): (_, Vec<_>)| {
-        let resources = &resources;
-        async move { (named_among(resources, Paths::new(partition), &paths).await, paths) }
-    };
-    let mut fetches =
-        futures::stream::iter(by_partition).map(fetch).buffered(DELETE_MANIFESTS_AT_ONCE);
     let (mut unnamed, mut failed, mut problem) = (Vec::new(), Vec::new(), None);
-    while let Some((named, paths)) = fetches.next().await {
-        match named {
-            Ok(named) => unnamed.extend(paths.into_iter().filter(|path| !named.contains(path))),
+    for (path, is_live) in store.is_live(&resources, paths).await {
+        match is_live {
+            Ok(true) => {}
+            Ok(false) => unnamed.push(path),
             Err(error) => {
-                failed.extend(paths);
+                failed.push(path);
                 problem = Some(error.to_string());
             }
         }
@@ -217,15 +205,4 @@ async fn delete(
         problem = Some(error.to_string());
     }
     problem.map_or(Ok(()), |problem| Err((failed, problem)))
-}
-
-async fn named_among(
-    resources: &Resources,
-    paths: Paths,
-    files: &[String],
-) -> Result<BTreeSet<String>, Error> {
-    let manifest = read_manifest(resources, &paths, Priority::Background).await?;
-    let live = manifest.as_ref().map(live_files).unwrap_or_default();
-    let is_live = |path: &&String| paths.file_id(path).is_some_and(|id| live.contains(&id));
-    Ok(files.iter().filter(is_live).cloned().collect())
 }

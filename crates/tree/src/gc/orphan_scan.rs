@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tidemark_env::{Instant, Spawned};
 
 use crate::constants::{LATE_PUT_WINDOW, MAX_ORPHAN_SCAN_INTERVAL, MIN_ORPHAN_SCAN_INTERVAL};
-use crate::format::{SstId, live_files};
+use crate::format::{SstId, SstMeta, live_files};
 use crate::manifest::{ManifestWriter, list_files, unlisted};
 use crate::resources::Resources;
 use crate::version::Version;
@@ -105,7 +105,7 @@ fn delete_orphans(version: &Version, listed: &[SstId]) {
     for &id in listed {
         let is_own_upload = id.generation == version.generation && io.open_sst(id).is_some();
         if id.generation <= version.generation && !is_own_upload && !live.contains(&id) {
-            io.delete_once_unused(id);
+            io.delete_once_unused(&SstMeta::of_id(id));
         }
     }
 }

@@ -9,7 +9,8 @@ use tidemark_protocol::{Generation, Offset, wire};
 use super::summarize_snapshots;
 use crate::error::Error;
 use crate::format::{Fence, Outline, PartitionMeta, Paths, SstId};
-use crate::manifest::{Decoding, FenceWriter, fetch_manifest, fetch_spare};
+use crate::manifest::per_partition::{FenceWriter, fetch_spare};
+use crate::manifest::{Decoding, ManifestStore};
 use crate::resources::{Priority, Resources};
 
 /// A partition as storage has it. All is empty if it never had a manifest.
@@ -51,6 +52,7 @@ pub enum Unsettled {
 
 /// See [`Forest::describe`](crate::Forest::describe).
 pub async fn describe(
+    store: &dyn ManifestStore,
     resources: &Resources,
     paths: &Paths,
     with_snapshots: bool,
@@ -65,7 +67,7 @@ pub async fn describe(
     let spare = spare.and_then(|it| paths.parse_outline(&it.bytes).ok());
     let spare = spare.map(|it| Outline { ssts: Vec::new(), ..it });
     let decoding = if with_snapshots { Decoding::Snapshots } else { Decoding::Outline };
-    let fetched = fetch_manifest(resources, paths, Priority::Read, limit, decoding).await?;
+    let fetched = store.load(resources, paths, Priority::Read, limit, decoding).await?;
     let Some((object, _charge)) = fetched else { return Ok(StoredPartition::default()) };
     let own = paths.parse_outline(&object.bytes)?;
     let snapshots = match decoding.is_whole(&object.bytes) {
@@ -120,6 +122,7 @@ fn trim_limit(manifest: &Outline, spare: Option<&Outline>, fence: &Fence) -> Off
 
 /// See [`Forest::find_damaged_file`](crate::Forest::find_damaged_file).
 pub async fn find_damaged_file(
+    store: &dyn ManifestStore,
     resources: &Resources,
     paths: Paths,
     StoredPartition { ssts, corrupt_file, .. }: StoredPartition,
@@ -142,8 +145,7 @@ pub async fn find_damaged_file(
     }
     // A compaction may have replaced them since the manifest was read.
     let limit = (&resources.manifests.summaries, 0);
-    let fetched =
-        fetch_manifest(resources, &paths, Priority::Read, limit, Decoding::Outline).await?;
+    let fetched = store.load(resources, &paths, Priority::Read, limit, Decoding::Outline).await?;
     let Some((object, _charge)) = fetched else { return Ok(None) };
     let named = paths.parse_outline(&object.bytes)?.ssts;
     Ok(named.into_iter().find(|id| unlisted.contains(id)).map(|id| paths.file(id)))

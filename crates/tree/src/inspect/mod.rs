@@ -15,7 +15,7 @@ use crate::format::{
     Manifest, NamesFiles, PartitionMeta, Paths, Snapshot, SstMeta, live_files, partition_of,
     verify_file,
 };
-use crate::manifest::{Decoding, fetch_manifest, list_files, read_manifest};
+use crate::manifest::{Decoding, ManifestStore, list_files};
 use crate::resources::{Priority, Resources};
 
 /// A manifest.
@@ -134,30 +134,36 @@ pub async fn list_partitions(
 
 /// See [`Forest::inspect`](crate::Forest::inspect).
 pub async fn summarize_manifest(
+    store: &dyn ManifestStore,
     resources: &Resources,
     paths: &Paths,
 ) -> Result<Option<ManifestSummary>, Error> {
-    with_manifest(resources, paths, |manifest| summary_of(paths, manifest)).await
+    with_manifest(store, resources, paths, |manifest| summary_of(paths, manifest)).await
 }
 
 /// See [`Forest::kept_files`](crate::Forest::kept_files).
-pub async fn kept_files(resources: &Resources, paths: &Paths) -> Result<Vec<FileSummary>, Error> {
+pub async fn kept_files(
+    store: &dyn ManifestStore,
+    resources: &Resources,
+    paths: &Paths,
+) -> Result<Vec<FileSummary>, Error> {
     let list = |manifest: Manifest| {
         let mut seen = BTreeSet::from_iter(manifest.current_files().map(SstMeta::id));
         let kept = manifest.kept.ssts().filter(|file| seen.insert(file.id()));
         kept.map(|file| summarize(paths, file)).collect()
     };
-    Ok(with_manifest(resources, paths, list).await?.unwrap_or_default())
+    Ok(with_manifest(store, resources, paths, list).await?.unwrap_or_default())
 }
 
 async fn with_manifest<T>(
+    store: &dyn ManifestStore,
     resources: &Resources,
     paths: &Paths,
     look: impl FnOnce(Manifest) -> T,
 ) -> Result<Option<T>, Error> {
     let limit = (&resources.manifests.summaries, 0);
     let (object, _charge) =
-        fetch_manifest(resources, paths, Priority::Read, limit, Decoding::Whole).await?.unzip();
+        store.load(resources, paths, Priority::Read, limit, Decoding::Whole).await?.unzip();
     Ok(object.map(|object| paths.parse_manifest(&object.bytes)).transpose()?.map(look))
 }
 
@@ -196,9 +202,13 @@ pub struct Garbage {
 }
 
 /// See [`Forest::find_garbage`](crate::Forest::find_garbage).
-pub async fn find_garbage(resources: &Resources, paths: &Paths) -> Result<Garbage, Error> {
+pub async fn find_garbage(
+    store: &dyn ManifestStore,
+    resources: &Resources,
+    paths: &Paths,
+) -> Result<Garbage, Error> {
     let listed = list_files(resources, paths).await?;
-    let Some(manifest) = read_manifest(resources, paths, Priority::Read).await? else {
+    let Some(manifest) = store.read(resources, paths, Priority::Read).await? else {
         return Ok(Garbage::default());
     };
     let (live, snapshots) = (live_files(&manifest), manifest.kept.snapshots.list());
@@ -209,13 +219,17 @@ pub async fn find_garbage(resources: &Resources, paths: &Paths) -> Result<Garbag
 }
 
 /// See [`Forest::check_file`](crate::Forest::check_file).
-pub async fn check_file(resources: &Resources, path: &str) -> Result<Option<FileSummary>, Error> {
+pub async fn check_file(
+    store: &dyn ManifestStore,
+    resources: &Resources,
+    path: &str,
+) -> Result<Option<FileSummary>, Error> {
     let Some(paths) = partition_of(path).map(Paths::new) else { return Ok(None) };
-    let manifest = read_manifest(resources, &paths, Priority::Read).await?;
+    let manifest = store.read(resources, &paths, Priority::Read).await?;
     let mut files = manifest.iter().flat_map(Manifest::named_files);
     let Some(meta) = files.find(|meta| paths.file(meta.id()) == path) else { return Ok(None) };
-    // One byte more shows an object that is too long.
-    let read = resources.storage.get_range(path, 0..meta.size_bytes() + 1, || async { true });
+    let at = paths.locate(meta);
+    let read = resources.storage.get_range(&at.object, at.range_to_verify(), || async { true });
     let bytes = read.await.map_err(|error| Error::from_storage(path, error))?;
     verify_file(meta, &bytes).map_err(|problem| Error::corrupt(path, problem))?;
     Ok(Some(summarize(&paths, meta)))

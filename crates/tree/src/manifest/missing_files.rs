@@ -10,11 +10,10 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use futures::future::try_join_all;
 use tokio::sync::Mutex;
 
-use super::fetch::list_files;
 use crate::constants::{CLAIM_LISTING_TIMEOUT, FILES_FOUND_AT_ONCE};
 use crate::error::Error;
-use crate::format::{SstId, SstMeta};
-use crate::resources::Priority;
+use crate::format::{Paths, SstId, SstMeta};
+use crate::resources::{Priority, Resources};
 use crate::row_cache::SuperVersion;
 use crate::sst::PartitionIo;
 
@@ -73,6 +72,13 @@ async fn remove_readable(io: &PartitionIo, ids: &mut BTreeSet<SstId>) -> Result<
         try_join_all(some).await?.iter().for_each(|id| _ = ids.remove(id));
     }
     Ok(())
+}
+
+/// All the files in the partition's folder, whether the manifest names them or not.
+pub async fn list_files(resources: &Resources, paths: &Paths) -> Result<Vec<SstId>, Error> {
+    let listed = resources.storage.list(&paths.folder).await;
+    let listed = listed.map_err(|error| Error::Unavailable(error.to_string()))?;
+    Ok(listed.iter().filter_map(|object| paths.file_id(&object.path)).collect())
 }
 
 /// Those of `files` that are not `listed`.

@@ -9,8 +9,9 @@ use tidemark_protocol::Generation;
 use tidemark_storage::Object;
 use tokio::sync::watch;
 
-use super::fetch::{Decoding, fetch_manifest};
-use super::file_copies::FileCopier;
+use super::decoding::Decoding;
+use super::per_partition::FileCopier;
+use super::store::ManifestStore;
 use crate::constants::{FEW_FILES_BYTES, NEXT_MANIFEST_BYTES};
 use crate::error::Error;
 use crate::format::{Fence, Manifest, SstId};
@@ -26,6 +27,7 @@ pub type VersionSets = WeakRegistry<u64, VersionSet>;
 /// if storage has one of another history, as after a restore.
 pub struct VersionSet {
     pub io: Arc<PartitionIo>,
+    pub store: Arc<dyn ManifestStore>,
     registry: Arc<VersionSets>,
     serial: u64,
     current: ArcSwapOption<SuperVersion>,
@@ -55,6 +57,7 @@ struct State {
 impl VersionSet {
     pub fn new(
         io: Arc<PartitionIo>,
+        store: Arc<dyn ManifestStore>,
         row_caches: &Arc<RowCaches>,
         registry: &Arc<VersionSets>,
     ) -> Arc<Self> {
@@ -64,6 +67,7 @@ impl VersionSet {
         registry.get_or_insert(serial, || Self {
             file_list,
             io,
+            store,
             registry: registry.clone(),
             serial,
             current: ArcSwapOption::empty(),
@@ -126,7 +130,7 @@ impl VersionSet {
         *noted = generation.max(*noted);
     }
 
-    /// As [`fetch_manifest`], but a manifest that this replica has seen must still be there.
+    /// As [`ManifestStore::load`], but a manifest that this replica has seen must still be there.
     ///
     /// It fails unless there is room for its files. Many new ones come with a charge, to be kept until they are open.
     pub async fn fetch_manifest(
@@ -137,13 +141,15 @@ impl VersionSet {
         let (manifests, (part, least_bytes)) = (&io.resources.manifests, NEXT_MANIFEST_BYTES);
         let open_bytes = current.map(|version| version.file_list_bytes());
         let limit = (&manifests.first_loads, open_bytes.map_or(0, |it| it / part + least_bytes));
-        let (object, decoding) =
-            match fetch_manifest(&io.resources, &io.paths, priority, limit, Decoding::Whole).await?
-            {
-                Some(fetched) => fetched,
-                None if open_bytes.is_some() => return Err(Error::missing(&io.paths.manifest)),
-                None => return Ok((None, None)),
-            };
+        let (object, decoding) = match self
+            .store
+            .load(&io.resources, &io.paths, priority, limit, Decoding::Whole)
+            .await?
+        {
+            Some(fetched) => fetched,
+            None if open_bytes.is_some() => return Err(Error::missing(&io.paths.manifest)),
+            None => return Ok((None, None)),
+        };
         // The caller reports one that is corrupt.
         let size_bytes = match io.paths.parse_manifest(&object.bytes) {
             Ok(manifest) => self.make_room_for(&manifest, Need::Serving)?,

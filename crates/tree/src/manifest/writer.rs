@@ -1,30 +1,25 @@
-//! Commits new manifests by compare-and-swap, and decides which files that makes obsolete.
+//! Commits new manifests, one at a time, and decides which files that makes obsolete.
 //!
 //! An upload is marked obsolete from its start, so that abandoning it deletes it. The mark is
 //! cleared just before a commit that names it, since from then on a manifest may. It is set again
 //! only on proof that no manifest will name the file: it is not among the [`live_files`] of our
 //! commit, or of a later manifest.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
-use futures::future::try_join;
 use tidemark_env::Env;
-use tidemark_protocol::{Epoch, Generation};
-use tidemark_storage::{Swap, Tag};
+use tidemark_protocol::Generation;
 use tokio::sync::watch;
 
-use super::claim::Claimed;
-use super::fence_writer::FenceWriter;
-use super::fetch::{list_files, read_manifest_with_retries};
-use super::missing_files::{MissingFiles, unlisted};
-use super::pending_files::PendingFiles;
-use super::spare::Spare;
+use super::missing_files::{MissingFiles, list_files, unlisted};
+use super::store::{Claimed, Commit, Committer};
 use super::update_feed::UpdateFeed;
 use super::version_set::VersionSet;
-use crate::constants::{COMMIT_COPIES_PART, SLOW_COMMIT, SMALL_UPDATE_BYTES};
+use crate::constants::{COMMIT_COPIES_PART, SMALL_UPDATE_BYTES};
 use crate::error::Error;
 use crate::format::{Manifest, NamesFiles, SstId, SstMeta, live_files};
 use crate::resources::Priority;
@@ -39,16 +34,12 @@ pub struct ManifestWriter {
     pub io: Arc<PartitionIo>,
     pub generation: Generation,
     pub versions: Arc<VersionSet>,
-    /// Changes only under `etag`.
+    committer: Box<dyn Committer>,
+    /// Changes only under `in_doubt`.
     current: ArcSwap<SuperVersion>,
-    etag: tokio::sync::Mutex<EtagState>,
-    /// Locked after `etag`.
-    fence: tokio::sync::Mutex<FenceWriter>,
-    /// Locked after `etag`, and until the spare has the last commit.
-    spare: Arc<tokio::sync::Mutex<Spare>>,
-    /// The last commit took several attempts, so one of them may be on its way. Changes only under `etag`.
-    has_stray_write: AtomicBool,
-    /// The commit that is under way is its last. Changes only under `etag`.
+    /// Locked by each commit. True once one has lost, or was abandoned and may still land.
+    in_doubt: tokio::sync::Mutex<bool>,
+    /// The commit that is under way is its last. Changes only under `in_doubt`.
     is_retiring: AtomicBool,
     pub missing: MissingFiles,
     pub updates: Arc<UpdateFeed>,
@@ -56,39 +47,26 @@ pub struct ManifestWriter {
     on_commit: OnCommit,
 }
 
-/// What is known of the manifest in storage.
-enum EtagState {
-    /// There was none at the claim.
-    Empty,
-    /// It is the current version, unless another primary has claimed it.
-    Ours(Tag),
-    /// A commit lost, or was abandoned and may still land.
-    InDoubt,
-}
-
 impl ManifestWriter {
     /// `on_commit` is called after each commit, before the next commit can start.
     pub fn new(versions: &Arc<VersionSet>, claimed: Claimed, on_commit: OnCommit) -> Arc<Self> {
-        let Claimed { version, object, fence, spare, missing } = claimed;
-        let etag = object.as_ref().map_or(EtagState::Empty, |it| EtagState::Ours(it.tag.clone()));
+        let Claimed { version, bytes, missing, committer, superseded } = claimed;
         let current = SuperVersion::new(version.clone(), versions.rows());
         let writer = Arc::new(Self {
             io: versions.io.clone(),
             generation: version.generation,
             versions: versions.clone(),
             current: Arc::new(current).into(),
-            etag: etag.into(),
-            fence: fence.into(),
-            spare: Arc::new(spare.into()),
-            has_stray_write: AtomicBool::default(),
+            committer,
+            in_doubt: false.into(),
             is_retiring: AtomicBool::default(),
             missing,
             updates: UpdateFeed::new(),
-            superseded: watch::Sender::default(),
+            superseded,
             on_commit,
         });
-        if let Some(object) = object {
-            writer.adopt(version, object.bytes);
+        if let Some(bytes) = bytes {
+            writer.adopt(version, bytes);
             versions.expect(Vec::new());
         }
         writer
@@ -120,13 +98,10 @@ impl ManifestWriter {
         uploads: &[Arc<Sst>],
         change: impl FnOnce(&Version) -> Option<Version>,
     ) -> Result<(), Error> {
-        let (io, storage) = (&self.io, &self.io.resources.storage);
-        let mut etag = self.etag.lock().await;
-        let expected = match &*etag {
-            EtagState::Empty => None,
-            EtagState::Ours(tag) => Some(tag.clone()),
-            EtagState::InDoubt => return Err(self.give_up()),
-        };
+        let (io, mut in_doubt) = (&self.io, self.in_doubt.lock().await);
+        if *in_doubt {
+            return Err(self.give_up());
+        }
         let copying = match self.versions.file_list_bytes() / COMMIT_COPIES_PART {
             ..=SMALL_UPDATE_BYTES => None,
             bytes => Some(io.resources.buffers.commits.acquire(bytes).await),
@@ -138,89 +113,35 @@ impl ManifestWriter {
         added.extend_from_slice(uploads);
         let bytes = encode(&base, &next, &added);
         drop(copying);
-        *etag = EtagState::InDoubt;
-        // Since such a file was uploaded, a later primary may have deleted it, and `base` been restored.
-        if added.iter().any(|file| began - file.opened >= SLOW_COMMIT) {
-            self.check_fence(&next, true).await?;
-        }
-        let pending = PendingFiles::new(&base, added.clone());
-        // A generation is in the fence before it publishes a file, so no restore brings it back. Only a
-        // claim's first flush waits for that.
-        if !added.is_empty() {
-            let mut fence = self.fence.lock().await;
-            if fence.stored.generation < self.generation {
-                fence.save_ahead(&base, &next).await?;
-            }
-        }
-        let (path, attempts) = (&io.paths.manifest, AtomicU32::new(0));
-        let attempt = || async {
-            let swap = storage.counted_swap(path, expected.as_ref(), bytes.clone(), &attempts);
-            swap.await.map_err(|error| Error::Unavailable(error.to_string()))
+        *in_doubt = true;
+        let on_stored = &|next| {
+            let next = self.adopt(next, bytes.clone());
+            (self.on_commit)();
+            next
         };
-        // In parallel with the manifest, so that an open takes no longer. Two rivals for the very first
-        // manifest have the same generation, so then the fence waits until it is known who won.
-        let fence = async {
-            if expected.is_some() {
-                self.fence.lock().await.save_ahead(&base, &next).await
-            } else {
-                Ok(())
-            }
+        let (replaced, uploads) = (base.clone(), uploads.to_vec());
+        let commit = Commit {
+            is_repeatable: is_repeatable(&base, &next),
+            on_stored,
+            on_confirmed: Box::new(move |next| delete_obsolete(&replaced, next, &uploads)),
+            bytes: bytes.clone(),
+            base,
+            next,
+            added,
+            began,
         };
-        match try_join(io.retry_until_available(attempt), fence).await?.0 {
-            Swap::Won(tag) => {
-                pending.won();
-                // The fence tells of the first rows before they are reported durable, and the log is trimmed.
-                if next.has_had_rows() && !base.has_had_rows() {
-                    self.fence.lock().await.save(&next).await?;
-                }
-                let next = self.adopt(next, bytes.clone());
-                (self.on_commit)();
-                // Before a file of the stray write is deleted, so that a claim can tell if that lands.
-                if self.has_stray_write.swap(attempts.load(Relaxed) > 1, Relaxed) {
-                    self.fence.lock().await.save_committed(&next).await?;
-                }
-                self.update_spare((base, next.clone()), bytes, uploads.to_vec()).await?;
-                self.check_fence(&next, io.resources.env.now() - began >= SLOW_COMMIT).await?;
-                match self.is_retiring.load(Relaxed) {
-                    true => _ = self.give_up(),
-                    false => *etag = EtagState::Ours(tag),
-                }
-                Ok(())
-            }
-            Swap::Lost(found) => {
-                pending.lost_to(found);
-                Err(self.give_up())
-            }
+        self.committer.commit(commit).await.inspect_err(|_| _ = self.give_up())?;
+        match self.is_retiring.load(Relaxed) {
+            true => _ = self.give_up(),
+            false => *in_doubt = false,
         }
+        Ok(())
     }
 
     /// For a `change` that replaces runs which a flush or a compaction may be working on. No commit follows
     /// it until the next claim.
     pub fn give_up_after_this_commit(&self) {
         self.is_retiring.store(true, Relaxed);
-    }
-
-    /// Writes the spare of a commit, and then deletes the files that it has made obsolete. If the log can repeat
-    /// the commit, that goes on in the background: a flush holds its records in memory for as long as it lasts.
-    async fn update_spare(
-        &self,
-        (base, next): (Arc<SuperVersion>, Arc<SuperVersion>),
-        bytes: Bytes,
-        uploads: Vec<Arc<Sst>>,
-    ) -> Result<(), Error> {
-        let store =
-            |it: &Version| it.meta.as_ref().map(|it| (it.incarnation, it.dropped, it.replay));
-        let is_repeatable =
-            store(&base) == store(&next) && Arc::ptr_eq(&base.kept.snapshots, &next.kept.snapshots);
-        let (mut spare, superseded) =
-            (self.spare.clone().lock_owned().await, self.superseded.clone());
-        self.io.resources.env.detach(async move {
-            match spare.save(&next.io, &bytes).await {
-                Ok(()) => delete_obsolete(&base, &next, &uploads),
-                Err(_) => _ = superseded.send_replace(true),
-            }
-        });
-        if is_repeatable { Ok(()) } else { self.wait_for_spare().await }
     }
 
     /// Commits once more if the spare in storage is missing, corrupt or behind.
@@ -230,8 +151,7 @@ impl ManifestWriter {
             return Ok(());
         }
         self.wait_for_spare().await?;
-        let found = Spare::fetch(&self.versions, None, Priority::Read).await?.stamp;
-        if found.is_none_or(|it| (it.generation, it.version) < (own.generation, own.number)) {
+        if self.committer.lacks_second_copy(&self.versions, &own).await? {
             let again = |base: &Version| Some(base.next(base.meta.clone(), base.runs.clone()));
             let writer = self.clone();
             uncancelled(&io.resources.env, async move { writer.commit(again).await }).await?;
@@ -241,32 +161,14 @@ impl ManifestWriter {
 
     /// Completes once the spare has every commit that has ended.
     pub async fn wait_for_spare(&self) -> Result<(), Error> {
-        let _saved = self.spare.lock().await;
-        if self.is_superseded() { Err(Error::Superseded) } else { Ok(()) }
+        self.committer.wait_until_confirmed().await
     }
 
-    /// After a restore, a commit can win although there has been a later primary, or a later owner. The
-    /// fence would not keep the epochs that this one issues. So it gives up if the fence is past `own`.
-    async fn check_fence(&self, own: &Version, reads_again: bool) -> Result<(), Error> {
-        let (io, mut fence) = (&self.io, self.fence.lock().await);
-        if reads_again {
-            *fence = io.retry_until_available(|| FenceWriter::fetch_at_once(io)).await?;
-        }
-        let epoch = own.meta.as_ref().map_or(Epoch::ZERO, |meta| meta.epoch);
-        if (fence.stored.generation, fence.stored.epoch) > (self.generation, epoch) {
-            return Err(self.give_up());
-        }
-        Ok(())
-    }
-
-    /// Calls `inspect` between commits, unless the last one's outcome is unknown. By then the fence has
-    /// this generation, so every later primary's is higher.
+    /// Calls `inspect` between commits, unless the last one's outcome is unknown. By then every later primary
+    /// is sure to have a higher generation.
     pub async fn when_settled(&self, inspect: impl FnOnce(&Version)) {
-        let (etag, version) = (self.etag.lock().await, self.version());
-        if matches!(*etag, EtagState::Ours(_))
-            && self.wait_for_spare().await.is_ok()
-            && self.fence.lock().await.save(&version).await.is_ok()
-        {
+        let (in_doubt, version) = (self.in_doubt.lock().await, self.version());
+        if !*in_doubt && self.committer.settle(&version).await {
             inspect(&version);
         }
     }
@@ -318,21 +220,18 @@ impl ManifestWriter {
     /// If a manifest is set aside, fails and names a file that it lacks. Once it lacks none, restores it just
     /// as an operator would, and gives up.
     pub async fn restore_set_aside(&self) -> Result<(), Error> {
-        let (io, storage) = (&self.io, &self.io.resources.storage);
+        let io = &self.io;
         let Some(kept) = self.version().kept.set_aside.clone() else { return Ok(()) };
         let missing = unlisted(kept.ssts.iter(), &list_files(&io.resources, &io.paths).await?);
-        let mut etag = self.etag.lock().await;
+        let mut in_doubt = self.in_doubt.lock().await;
         if self.version().kept.set_aside.is_none() {
             return Ok(());
         }
         if let Some(id) = kept.ssts.iter().map(SstMeta::id).find(|id| missing.contains(id)) {
             return Err(Error::missing(&io.paths.file(id)));
         }
-        // Whatever comes of the swap, the next claim reads the outcome.
-        if let EtagState::Ours(tag) = std::mem::replace(&mut *etag, EtagState::InDoubt) {
-            let partition = &io.paths.partition;
-            tracing::info!(%partition, "restoring a manifest that was undone; its files are back");
-            _ = storage.swap(&io.paths.manifest, Some(&tag), kept.manifest.clone()).await;
+        if !std::mem::replace(&mut *in_doubt, true) {
+            self.committer.put_back(&self.version(), kept.manifest.clone()).await;
         }
         Err(self.give_up())
     }
@@ -346,7 +245,9 @@ impl ManifestWriter {
             found.generation > self.generation
                 || !found.lineage.contains(found.version, &own.lineage, own.number)
         };
-        if read_manifest_with_retries(&self.io).await.is_some_and(is_replaced) {
+        let (io, store) = (&self.io, &self.versions.store);
+        let read = || store.read(&io.resources, &io.paths, Priority::Read);
+        if io.retry_until_available(read).await.ok().flatten().is_some_and(is_replaced) {
             return self.give_up();
         }
         error
@@ -392,14 +293,22 @@ pub async fn uncancelled(
     outcome.await.unwrap_or_else(|_| Err(Error::stopping()))
 }
 
+/// Whether a replay of the log would lead from `base` to `next` again.
+fn is_repeatable(base: &Version, next: &Version) -> bool {
+    let store = |it: &Version| it.meta.as_ref().map(|it| (it.incarnation, it.dropped, it.replay));
+    store(base) == store(next) && Arc::ptr_eq(&base.kept.snapshots, &next.kept.snapshots)
+}
+
 /// Deletes the files that are live in `base`, and not in `next`, which has been committed in its place.
 fn delete_obsolete(base: &Version, next: &Version, uploads: &[Arc<Sst>]) {
     let (io, live) = (&base.io, live_files(next));
-    live_files(base).difference(&live).for_each(|&id| io.delete_once_unused(id));
+    let obsolete = base.named_files().filter(|file| !live.contains(&file.id()));
+    let each_once = BTreeMap::from_iter(obsolete.map(|file| (file.id(), file)));
+    each_once.into_values().for_each(|file| io.delete_once_unused(file));
     // A file that is only kept has no handle, which would remember that its delete may overtake a PUT.
     for file in base.files_not_in(next).iter().chain(uploads) {
         if file.is_in_doubt() && live.contains(&file.meta.id()) {
-            io.resources.obsolete_files.delete_after_put_timeout(file.path.clone());
+            io.resources.obsolete_files.delete_after_put_timeout(file.location().object.into());
         }
     }
 }

@@ -12,7 +12,6 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
-use super::hedged_get::get_range;
 use super::{PartitionIo, Sst, whole};
 use crate::constants::COALESCED_GET_BUFFERS_PART;
 use crate::error::{Error, Problem};
@@ -156,7 +155,7 @@ impl Sst {
         let (stats, chunks) = (&self.io.stats, self.chunks().filter(|_| !self.awaits_fill()));
         let range = chunks.map_or(wanted.clone(), |chunks| chunks.widen(&wanted));
         stats.demand.has_hot_chunks.store(false, Relaxed);
-        let bytes = get_range(&self.io, &self.path, range.clone(), Priority::Read).await?;
+        let bytes = self.fetch(range.clone(), Priority::Read).await?;
         if range.start + (bytes.len() as u64) < wanted.end {
             return Err(self.corrupt("it is cut short"));
         }
@@ -321,7 +320,7 @@ impl Sst {
         priority: Priority,
     ) -> Result<(), Error> {
         self.io.get_permit(priority).await?;
-        let bytes = get_range(&self.io, &self.path, range.clone(), priority).await?;
+        let bytes = self.fetch(range.clone(), priority).await?;
         let bytes = whole(bytes, &range).map_err(|problem| self.corrupt(problem))?;
         if range == (0..self.meta.size_bytes()) && !self.has_filters() {
             let index_filter = IndexFilter::of_file(&self.meta, &bytes);

@@ -8,31 +8,21 @@ use futures::future::{OptionFuture, join, try_join};
 use tidemark_protocol::{Epoch, Generation, Incarnation, Offset};
 use tidemark_storage::{Error as StorageError, Object, Swap};
 
+use super::committer::SwapCommitter;
 use super::fence_writer::FenceWriter;
-use super::fetch::{Decoding, fetch_manifest, list_files};
+use super::fetch::fetch_manifest;
 use super::file_copies::{Copies, with_copies};
-use super::missing_files::{MissingFiles, unlisted};
 use super::spare::Spare;
-use super::version_set::VersionSet;
 use crate::constants::CLAIM_LISTING_TIMEOUT;
 use crate::error::Error;
 use crate::format::{
     Fence, FlushId, Kept, Manifest, PartitionMeta, Predecessor, Replay, SetAside, SstId, SstMeta,
 };
+use crate::manifest::missing_files::{MissingFiles, list_files, unlisted};
+use crate::manifest::store::{Claimed, MayClaim, Tombstone};
+use crate::manifest::{Decoding, VersionSet};
 use crate::resources::Priority;
 use crate::version::Version;
-
-type MayClaim<'a> = &'a (dyn Fn() -> bool + Sync);
-
-/// A claim that has won.
-pub struct Claimed {
-    pub(super) version: Version,
-    /// `None` for a new partition, whose first manifest is written by its first commit.
-    pub(super) object: Option<Object>,
-    pub(super) fence: FenceWriter,
-    pub(super) spare: Spare,
-    pub(super) missing: MissingFiles,
-}
 
 /// What a claim is for.
 #[derive(Clone, Copy, PartialEq)]
@@ -71,13 +61,8 @@ pub async fn claim<F: Future<Output = ()>>(
             return Err(Error::Superseded);
         }
         let blank = Version::load(io, claimed(versions, Manifest::default(), &fence, 0));
-        return Ok(Claimed {
-            version: blank,
-            object: None,
-            fence,
-            spare: Spare::default(),
-            missing: MissingFiles::default(),
-        });
+        let (spare, missing) = Default::default();
+        return Ok(SwapCommitter::claimed((blank, None), fence, spare, missing));
     }
     let parse = |found: Option<&Object>| match found {
         Some(found) => io.paths.parse_manifest(&found.bytes),
@@ -146,7 +131,7 @@ pub async fn drop_corrupt(
 /// It opens no file. They become orphans, as those of a corrupt manifest do.
 pub async fn drop_unloaded(
     versions: &VersionSet,
-    tombstone: &(dyn Fn(&PartitionMeta, Generation) -> Option<PartitionMeta> + Sync),
+    tombstone: Tombstone<'_>,
     releases_snapshots: bool,
     may_claim: MayClaim<'_>,
 ) -> Result<Claimed, Error> {
@@ -388,7 +373,7 @@ async fn take_over(
                 }
                 spare.save(io, &bytes).await?;
                 let object = Some(Object { bytes, tag });
-                return Ok(Claimed { version, object, fence, spare, missing });
+                return Ok(SwapCommitter::claimed((version, object), fence, spare, missing));
             }
             Swap::Lost(other) => {
                 let fetch = Spare::fetch(versions, other.as_ref(), Priority::Read);

@@ -10,13 +10,13 @@ use bytes::Bytes;
 use tidemark_protocol::Offset;
 use tidemark_storage::{Object, Swap, Tag};
 
-use super::fetch::{Decoding, fetch_spare, list_files};
-use super::version_set::VersionSet;
+use super::fetch::fetch_spare;
 use crate::constants::NEXT_MANIFEST_BYTES;
 use crate::error::Error;
 use crate::format::{
     Fence, Manifest, PartitionMeta, Paths, Predecessor, Replay, SstId, SstMeta, Stamp, live_files,
 };
+use crate::manifest::{Decoding, VersionSet, list_files};
 use crate::resources::{Charge, Need, Priority};
 use crate::sst::PartitionIo;
 

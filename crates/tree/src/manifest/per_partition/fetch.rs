@@ -2,51 +2,13 @@
 
 use tidemark_storage::{Error as StorageError, Object, TooLarge};
 
-use crate::constants::{DECODED_UPDATE_BYTES, OUTLINED_ENTRY_BYTES, SMALL_UPDATE_BYTES};
 use crate::error::Error;
-use crate::format::{Manifest, Paths, SstId};
-use crate::resources::{Charge, ManifestGets, Priority, Resources};
+use crate::format::{Manifest, Paths};
+use crate::manifest::decoding::Decoding;
+use crate::manifest::missing_files::list_files;
+use crate::manifest::store::Loaded;
+use crate::resources::{ManifestGets, Priority, Resources};
 use crate::sst::PartitionIo;
-
-/// A manifest as it is stored. If it is large it comes with a charge, to be kept until it is decoded.
-type Fetched = (Object, Option<Charge>);
-
-/// How much of a manifest its caller decodes, and so needs memory for.
-#[derive(Clone, Copy)]
-pub enum Decoding {
-    Whole,
-    /// Its [`Outline`](crate::format::Outline).
-    Outline,
-    /// Its outline, and all of it if it has snapshots, since those share the lists of its runs.
-    Snapshots,
-}
-
-impl Decoding {
-    pub fn is_whole(self, manifest: &[u8]) -> bool {
-        match self {
-            Self::Whole => true,
-            Self::Outline => false,
-            Self::Snapshots => Manifest::has_snapshots(manifest),
-        }
-    }
-
-    /// The memory that it takes, unless that is little.
-    pub(super) async fn charge(
-        self,
-        resources: &Resources,
-        manifest: &[u8],
-    ) -> Result<Option<Charge>, Error> {
-        let entries = Manifest::count_entries(manifest).unwrap_or(0);
-        let bytes = match self.is_whole(manifest) {
-            true => decoded_bytes(entries, manifest),
-            false => entries as u64 * OUTLINED_ENTRY_BYTES + manifest.len() as u64,
-        };
-        match bytes {
-            ..=SMALL_UPDATE_BYTES => Ok(None),
-            bytes => resources.manifests.charge(bytes, true).await.map(Some),
-        }
-    }
-}
 
 /// `None` if the partition has never had one. If it has files or a spare, but no manifest, it is corrupt.
 ///
@@ -57,7 +19,7 @@ pub async fn fetch_manifest(
     priority: Priority,
     limit: (&ManifestGets, u64),
     decoding: Decoding,
-) -> Result<Option<Fetched>, Error> {
+) -> Result<Option<Loaded>, Error> {
     // The manifest comes before its spare, but may have been written just now.
     for _ in 0..2 {
         let found = fetch_unless_empty(resources, paths, priority, limit, decoding).await?;
@@ -75,7 +37,7 @@ async fn fetch_unless_empty(
     priority: Priority,
     limit: (&ManifestGets, u64),
     decoding: Decoding,
-) -> Result<Option<Fetched>, Error> {
+) -> Result<Option<Loaded>, Error> {
     resources.gets.acquire(&paths.partition.task.job, priority).await?;
     let get = || get_within_limit(resources, (paths, &paths.manifest), priority, limit, decoding);
     let fetched = match get().await? {
@@ -113,7 +75,7 @@ async fn get_within_limit(
     priority: Priority,
     (limit, counted_bytes): (&ManifestGets, u64),
     decoding: Decoding,
-) -> Result<Result<Fetched, StorageError>, Error> {
+) -> Result<Result<Loaded, StorageError>, Error> {
     let (job, mut known_bytes) = (&paths.partition.task.job, 0);
     let permit = || async { resources.gets.acquire(job, priority).await.is_ok() };
     let get = |max_bytes| resources.storage.get_within(path, max_bytes, permit);
@@ -156,12 +118,6 @@ async fn get_within_limit(
     }
 }
 
-/// The most that it takes to decode a manifest or an update with so many entries.
-pub fn decoded_bytes(entries: usize, encoded: &[u8]) -> u64 {
-    let (for_entry, for_byte) = DECODED_UPDATE_BYTES;
-    entries as u64 * for_entry + encoded.len() as u64 * for_byte
-}
-
 /// As [`fetch_unless_empty`], and parsed, for a caller that soon drops it. A lack of memory is `Unavailable`.
 pub async fn read_manifest(
     resources: &Resources,
@@ -181,11 +137,4 @@ pub async fn read_manifest(
 pub(super) async fn read_manifest_with_retries(io: &PartitionIo) -> Option<Manifest> {
     let read = || read_manifest(&io.resources, &io.paths, Priority::Read);
     io.retry_until_available(read).await.ok().flatten()
-}
-
-/// All the files in the partition's folder, whether the manifest names them or not.
-pub async fn list_files(resources: &Resources, paths: &Paths) -> Result<Vec<SstId>, Error> {
-    let listed = resources.storage.list(&paths.folder).await;
-    let listed = listed.map_err(|error| Error::Unavailable(error.to_string()))?;
-    Ok(listed.iter().filter_map(|object| paths.file_id(&object.path)).collect())
 }
