@@ -1,7 +1,6 @@
 # Can a cache be the same bytes in memory and in the bucket?
 
-**The decision.** It can, and a takeover then takes one GET for each partition. [The patch](alternatives/images.patch) builds most of that, and is not merged:
-it does not yet replace prefills, its cold start is no better, and the simulation has not run on it.
+**The decision.** It can, and a takeover then takes one GET for each partition. Images are now the only row cache.
 
 **The problem.** A successor without a disk fetches each partition's hot set, then the runs and filters that came after it, and applies those. That is 1.4 s after a kill, where the limit is 0.3.
 Where the rows do not all fit, reloads evict each other for as long as the fault lasts.

@@ -42,7 +42,6 @@ git -C ../tiering apply "$PWD/journal/alternatives/tiering.patch"
 | [pause-after-refusal](pause-after-refusal.patch) | `5b45dae8` | Stalls a partition for 50 ms after it refuses a segment for memory. | [Its gain is not known, and it fails two tests](../noisy-job.md). |
 | [heartbeats-in-turn](heartbeats-in-turn.patch) | `20649260` | Has most nodes write heartbeats to two stripes in turn, and not to all. | [An outage of one stripe cost healthy nodes their membership](../storage-limiter.md#heartbeats-still-grow-with-nodes-times-stripes). |
 | [urgent-flushes](urgent-flushes.patch) | `3bec9320` | Starts a flush beside the running one when the owner's tail is nearly full. | [Its gain was not measured](../kafka-misses.md#the-two-misses-profiles). |
-| [images](images.patch) | `c6e2a864` | Packs the row cache into pages that each flush saves as they are, in place of hot sets' entries and reloads. | [It is unfinished](../images.md#what-is-left-in-order): it halves a takeover's waits, but its cold start is no better. |
 
 ## Programs
 

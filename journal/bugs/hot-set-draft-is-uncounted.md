@@ -9,6 +9,6 @@ The grant covered one part.
 
 **Fix.** The list is part of the grant, and takes at most a sixteenth of `--memory`. The spans that were last used are chosen before any is copied.
 
-**Test.** `a_hot_set_of_very_many_rows_is_drafted_from_the_hottest`, in the node's tests.
+**Test.** `an_image_of_very_many_rows_is_saved_a_part_at_a_time`, in the node's tests.
 
 **Cost.** One partition's hot set has at most about 500,000 spans for each GiB of `--memory`. A save passes over the table three times, not once, while reads of that partition wait.

@@ -23,8 +23,8 @@ use crate::error::Error;
 use crate::format::{Entry, FlushId, Kept, PartitionMeta, SnapshotChanges};
 use crate::manifest::ManifestWriter;
 use crate::resources::{BufferLimit, Priority};
-use crate::row_cache::{FlushBase, apply_flush};
-use crate::version::{Contents, MemoryBatch, Run, UnflushedBatch, Version, latest_by_key};
+use crate::row_cache::{FlushBase, apply_flush, save_image_with_flush};
+use crate::version::{Contents, HotSet, MemoryBatch, Run, UnflushedBatch, Version, latest_by_key};
 
 /// Moves `batches` out of memory: to the disk cache if that has room, or else to storage.
 pub async fn spill(
@@ -99,6 +99,14 @@ pub async fn publish(
         };
         assert!(!run.as_ref().is_some_and(|run| run.is_local()), "a flush is not in storage");
     }
+    let nearest = Vec::from_iter(batches.iter().flat_map(UnflushedBatch::nearest).cloned());
+    let mut image = None;
+    if !starts_empty && size_bytes(&batches) > 0 {
+        let version = manifest.version();
+        let older = version.runs.iter().filter(|run| !is_among(&absorbed, run));
+        let runs = Vec::from_iter(older.chain(&run).cloned());
+        image = Box::pin(save_image_with_flush(&version, &runs, (&nearest, &meta))).await?;
+    }
     let puts_back = starts_empty && meta.is_put_back;
     let snapshot = meta.opened_at_snapshot.filter(|_| starts_empty);
     let change = |base: &Version| {
@@ -122,6 +130,8 @@ pub async fn publish(
             next.purged = next.flush_id;
         }
         next.hot_set.take_if(|_| starts_empty);
+        next.hot_set =
+            image.map(|parts| HotSet { flush_id: next.flush_id, parts }).or(next.hot_set);
         Some(next.with_snapshot_changes(changes))
     };
     let committed = manifest.commit(change).await;
@@ -135,8 +145,7 @@ pub async fn publish(
     if size_bytes(&batches) > 0 {
         manifest.io.has_lost_spill.store(false, Relaxed);
     }
-    let batches = batches.iter().flat_map(UnflushedBatch::nearest).cloned().collect();
-    if starts_empty || !apply_flush(manifest.version(), before, batches).await {
+    if starts_empty || !apply_flush(manifest.version(), before, nearest).await {
         manifest.versions.start_row_catch_up(Priority::Warming);
     }
     manifest.version().rows.changed.notify_one();

@@ -17,7 +17,7 @@ use crate::resources::Purpose;
 use crate::snapshot_copy::SnapshotCopier;
 use crate::tree_inner::TreeInner;
 use crate::version::{Contents, MemoryBatch, UnflushedBatch};
-use crate::warm::{HeatReporter, HotSetUploader, Role};
+use crate::warm::{HeatReporter, ImageUploader, Role};
 
 /// The primary's right to change a tree. Compactions and the deletion of obsolete files run while
 /// it lives.
@@ -25,7 +25,7 @@ pub struct Writer {
     manifest: Arc<ManifestWriter>,
     compactions: Arc<CompactionScheduler>,
     orphans: OrphanScanner,
-    hot_set: Arc<HotSetUploader>,
+    hot_set: Arc<ImageUploader>,
     copier: SnapshotCopier,
     tree: Arc<TreeInner>,
 }
@@ -37,7 +37,7 @@ impl Writer {
         let manifest = ManifestWriter::new(&tree.versions, claimed, on_commit);
         let orphans = OrphanScanner::start(&manifest);
         tree.warmer.promote(Role::Serving);
-        let hot_set = HotSetUploader::start(&manifest);
+        let hot_set = ImageUploader::start(&manifest);
         let compactions = CompactionScheduler::start(&manifest);
         let copier = SnapshotCopier::new(&manifest);
         Self { manifest, compactions, orphans, hot_set, copier, tree: tree.clone() }

@@ -108,11 +108,15 @@ async fn a_node_takes_over_the_bucket_of_each_earlier_version() {
     for fixture in versions() {
         let dir = TempDir::new().unwrap();
         let mut cluster = restore(&fixture, &dir).await;
+        cluster.spec.node_args.push("--delete-grace=1s".into());
         let node = cluster.add_node().await.unwrap();
         job::check(&node.address().to_string(), Offset(0), ROWS).await;
         get_all(&node).await;
-        // The hot sets of builds before the first release may hold wrong rows.
-        assert!(!fixture.ends_with("0.1") || metrics(&node).await["hot_sets_loaded"] == 0);
+        // Their hot sets are no images. Each is the only file of the second generation.
+        assert_eq!(metrics(&node).await["hot_sets_loaded"], 0);
+        let is_hot_set = |path: &String| path.contains("/rows/0/2-") && !fixture.ends_with("0.1");
+        let is_gone = async || !files_of(&cluster, "rows").await.iter().any(is_hot_set);
+        eventually("the old hot set is deleted", is_gone).await;
         assert!(!logged(&node.spec().log, "corrupt"));
     }
 }
@@ -284,10 +288,6 @@ async fn an_operators_word_keeps_every_row_of_each_earlier_version_and_outlasts_
         });
         let peers = Peers::new(Env::system(), Arc::new(Frames::default()));
         peers.call(&address, Lane::Bulk, open, TIMEOUT).await.unwrap();
-        let is_warm = async || metrics(&node).await["hot_sets_loaded"] == 1;
-        if !fixture.ends_with("0.1") {
-            eventually("its primary loads the hot set", is_warm).await;
-        }
         node.restart().await.unwrap();
         let after = client(&address).describe(&partition).await.unwrap();
         assert!(!before.expects_marker && after.expects_marker != before.expects_no_marker);

@@ -39,10 +39,15 @@ pub(crate) fn count() -> usize {
 
 /// Fails if more than `most_mib` are allocated at any time during `work`, beyond what was before.
 pub(crate) async fn expect_within(most_mib: isize, work: impl Future) {
+    let mib = peak_mib(work).await;
+    println!("it took {mib} MiB");
+    assert!(mib <= most_mib, "it took {mib} MiB");
+}
+
+/// The most that is allocated at any time during `work`, beyond what was before.
+pub(crate) async fn peak_mib(work: impl Future) -> isize {
     let before_bytes = LIVE_BYTES.get();
     PEAK_BYTES.set(before_bytes);
     work.await;
-    let mib = (PEAK_BYTES.get() - before_bytes) >> 20;
-    println!("it took {mib} MiB");
-    assert!(mib <= most_mib, "it took {mib} MiB");
+    (PEAK_BYTES.get() - before_bytes) >> 20
 }

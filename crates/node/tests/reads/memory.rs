@@ -12,7 +12,7 @@ use tidemark_protocol::{MAX_VALUE_BYTES, Parcel, Reason, Records};
 use tidemark_storage::Bucket;
 
 use super::Store;
-use super::allocations::expect_within;
+use super::allocations::{expect_within, peak_mib};
 use super::manifests::{checksummed, field, follow, leave_free};
 use crate::{partition, reason};
 
@@ -206,14 +206,18 @@ async fn verifies_of_a_full_row_cache_copy_little_of_it_at_a_time() {
     expect_within(16, join_all(verifies)).await;
 }
 
-/// The hot set itself is part of that, since the bucket is in memory.
 #[tokio::test(start_paused = true)]
-async fn a_hot_set_of_very_many_rows_is_drafted_from_the_hottest() {
+async fn an_image_of_very_many_rows_is_saved_a_part_at_a_time() {
     let store = with_hot_rows().await;
-    let files = async || store.bucket.cloud.list("files").await.unwrap().len();
-    let before = files().await;
-    expect_within(20, store.rig.env.sleep(Duration::from_secs(900))).await;
-    assert!(files().await > before);
+    let stored_mib = async || {
+        let files = store.bucket.cloud.list("files").await.unwrap();
+        files.iter().map(|file| file.size_bytes as isize).sum::<isize>() >> 20
+    };
+    let before_mib = stored_mib().await;
+    let mib = peak_mib(store.rig.env.sleep(Duration::from_secs(900))).await;
+    // The bucket is in this process's memory too.
+    let image_mib = stored_mib().await - before_mib;
+    assert!(image_mib >= 16 && mib <= image_mib + 8, "{mib} MiB for an image of {image_mib}");
 }
 
 #[tokio::test]

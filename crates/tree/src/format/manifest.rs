@@ -21,7 +21,7 @@ use crate::error::Problem;
 pub const MAX_RUNS: usize = 12;
 /// A hot set of any other revision is ignored. Raise it with each fix of a wrong cached row: hot sets
 /// pass such a row from node to node, for as long as it is read.
-pub const HOT_SET_REVISION: u32 = 1;
+pub const HOT_SET_REVISION: u32 = 2;
 pub const MANIFEST_SEED: u32 = u32::from_le_bytes(*b"mani");
 const UPDATE_SEED: u32 = u32::from_le_bytes(*b"news");
 pub(super) const MALFORMED: Problem = "it is malformed";

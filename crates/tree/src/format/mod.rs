@@ -10,7 +10,7 @@ mod compression;
 mod fence;
 mod filter_plan;
 mod fuse_filter;
-mod hot_set;
+mod image_part;
 mod index;
 mod index_filter;
 mod live_files;
@@ -39,7 +39,7 @@ pub(crate) use self::compression::{compress, decompress};
 pub(crate) use self::fence::Fence;
 pub(crate) use self::filter_plan::FilterPlan;
 pub(crate) use self::fuse_filter::Filter;
-pub(crate) use self::hot_set::{BundledIndex, HotSetPart, StoredEntry};
+pub(crate) use self::image_part::{BundledIndex, ImagePart};
 pub(crate) use self::index::{BlockHandle, Index, IndexGroup};
 pub(crate) use self::index_filter::IndexFilter;
 pub(crate) use self::live_files::{Kept, NamesFiles, live_files};
@@ -68,6 +68,6 @@ pub(crate) fn verify_file(meta: &SstMeta, bytes: &Bytes) -> Result<(), Problem> 
     if meta.has_blocks() {
         IndexFilter::verify(meta, bytes)
     } else {
-        HotSetPart::parse(meta, bytes).map(drop)
+        ImagePart::parse(meta, bytes).map(drop)
     }
 }

@@ -135,6 +135,6 @@ fn a_file_or_a_hot_set_of_an_unknown_format_is_refused() {
     let index_filter =
         later(&bytes[meta.blocks_bytes as usize..], meta.id().seed(meta.blocks_bytes));
     assert_eq!(IndexFilter::parse(&meta, &index_filter).err(), unknown);
-    let (meta, bytes) = HotSetPart::build(meta.id(), Vec::new(), Vec::new());
-    assert_eq!(HotSetPart::parse(&meta, &later(&bytes, meta.id().seed(0))).err(), unknown);
+    let (meta, bytes) = ImagePart::build(meta.id(), Vec::new(), Vec::new());
+    assert_eq!(ImagePart::parse(&meta, &later(&bytes, meta.id().seed(0))).err(), unknown);
 }

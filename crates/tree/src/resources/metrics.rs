@@ -33,6 +33,7 @@ pub enum Counter {
     RowMisses,
     HotSetsSaved,
     HotSetsLoaded,
+    SavedImageBytes,
     Prefills,
     FilledBytes,
     /// The results of reads.
@@ -40,7 +41,7 @@ pub enum Counter {
 }
 
 /// In the order of [`Counter`].
-const NAMES: [&str; 21] = [
+const NAMES: [&str; 22] = [
     "flushed_bytes",
     "compacted_bytes",
     "spilled_bytes",
@@ -59,6 +60,7 @@ const NAMES: [&str; 21] = [
     "row_misses",
     "hot_sets_saved",
     "hot_sets_loaded",
+    "saved_image_bytes",
     "prefills",
     "filled_bytes",
     "read_bytes",

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_env::{Instant, Prefetches};
+use tidemark_env::{Instant, Prefetches, yield_now};
 use tidemark_protocol::KeyRange;
 use tokio::sync::Notify;
 
@@ -37,6 +37,10 @@ pub struct RowCache {
     /// Held by whoever advances the table to another flush. It names the hot set that this replica
     /// has loaded, saved or given up on.
     pub(super) catch_up_lock: tokio::sync::Mutex<Option<SstId>>,
+    /// Not 0 if it has loaded an image whole. The later that was, the higher it is.
+    pub(super) loaded_as: AtomicU64,
+    /// Its image is in object storage, and there has been no room for it.
+    pub(super) awaits_room: AtomicBool,
     pub warm_up: Arc<WarmUp>,
     has_pages: AtomicBool,
     misses: Mutex<Misses>,
@@ -54,7 +58,7 @@ struct Misses {
     /// since. It rises only while the cache is cold.
     cold_lookups: u64,
     missed_at: Instant,
-    /// The highest [`Usage::newest_rows`](super::span_table::Usage::newest_rows) of those within a prefix.
+    /// The highest [`Usage::newest_rows`](super::image::Usage::newest_rows) of those within a prefix.
     newest_rows: u8,
     prefilled_at: Option<Instant>,
     /// The last range that missed, with what was read ahead of it.
@@ -72,6 +76,8 @@ impl RowCache {
             table: Mutex::default(),
             is_empty: true.into(),
             catch_up_lock: tokio::sync::Mutex::default(),
+            loaded_as: AtomicU64::default(),
+            awaits_room: AtomicBool::default(),
             warm_up: Arc::default(),
             has_pages: AtomicBool::default(),
             misses: Mutex::default(),
@@ -254,7 +260,34 @@ impl RowCache {
     pub fn cool(&self, flush_id: FlushId) {
         if let Ok(mut hot_set) = self.catch_up_lock.try_lock() {
             *hot_set = None;
+            self.awaits_room.store(false, Relaxed);
             self.start_over(flush_id);
+        }
+    }
+
+    /// Whether its image is in object storage, and there has been no room for it.
+    pub fn awaits_room(&self) -> bool {
+        self.awaits_room.load(Relaxed)
+    }
+
+    /// Gives up its whole image until there is room for it again, unless that is being changed.
+    pub(super) fn evict_image(&self) {
+        if let Ok(mut hot_set) = self.catch_up_lock.try_lock() {
+            *hot_set = None;
+            self.loaded_as.store(0, Relaxed);
+            self.awaits_room.store(true, Relaxed);
+            self.start_over(self.with_table(|table| table.target));
+        }
+    }
+
+    /// Fills the pages that changes have left half empty.
+    pub(super) async fn repack(&self) {
+        let mut next = self.with_table(|table| table.is_loose()).then(Key::new);
+        while let Some(from) = next {
+            next = self.with_table(|table| table.repack(&from));
+            if next.is_some() {
+                yield_now().await;
+            }
         }
     }
 

@@ -14,8 +14,10 @@ use tidemark_protocol::{Name, PartitionId};
 use tokio::sync::Notify;
 
 use super::cache::RowCache;
+use super::image::Usage;
 use super::span::Key;
-use super::span_table::{LruTier, TierBytes, Usage, age_class};
+use super::span_table::{LruTier, TierBytes, age_class};
+use crate::constants::STARVED_FOR;
 use crate::resources::{MemoryBudget, Purpose, WeakRegistry};
 
 /// Spans that have been read are compressed once all take this part of the budget.
@@ -112,6 +114,13 @@ impl RowCaches {
             .saturating_sub(self.memory.used_bytes(Purpose::ProtectedRows))
     }
 
+    /// Whether this much more can be protected, and evict nothing that is.
+    pub fn has_room_to_protect(&self, size_bytes: u64) -> bool {
+        let [unused, probation, protected] = self.used_bytes();
+        let protected = protected + size_bytes;
+        self.limits([unused, probation, protected], 2)[LruTier::Protected as usize] == protected
+    }
+
     pub(super) fn resized(&self, before: TierBytes, after: TierBytes) {
         for (tier, purpose) in TIERS {
             self.memory.recharge(purpose, before[tier as usize], after[tier as usize]);
@@ -161,10 +170,29 @@ impl RowCaches {
         if !self.is_crowded() {
             return;
         }
+        self.evict_images();
         let caches = self.caches.all().into_iter().filter(|cache| !cache.is_empty());
         let (served, standbys) = caches.partition(|cache| cache.io.stats.demand.is_served());
         let left_bytes = self.fit(served, self.limits(self.used_bytes(), 2)).await;
         self.fit(standbys, left_bytes).await;
+    }
+
+    /// While GETs are scarce, a few rows from every tree would stall every task. So protected rows go as
+    /// whole images, the last loaded first.
+    fn evict_images(&self) {
+        let is_short = || {
+            let held = self.used_bytes();
+            self.limits(held, 1)[LruTier::Protected as usize] < held[LruTier::Protected as usize]
+        };
+        let mut caches = if is_short() { self.caches.all() } else { Vec::new() };
+        caches.retain(|cache| {
+            let gets = &cache.io.resources.gets;
+            cache.loaded_as.load(Relaxed) > 0
+                && (gets.is_scarce() || gets.has_starved_reads(STARVED_FOR))
+        });
+        caches
+            .sort_by_cached_key(|it| (!it.io.stats.demand.is_served(), it.loaded_as.load(Relaxed)));
+        caches.iter().rev().take_while(|_| is_short()).for_each(|cache| cache.evict_image());
     }
 
     /// Evicts from `caches` until they are within `limits`, and returns what they leave of those.
@@ -282,6 +310,9 @@ pub(super) async fn evict_oldest(caches: &[Arc<RowCache>], excess_bytes: TierByt
         std::mem::replace(bytes, bytes.saturating_sub(size_bytes)) > 0
     })
     .await;
+    for cache in caches {
+        cache.repack().await;
+    }
 }
 
 async fn sweep(caches: &[Arc<RowCache>], mut evicts: impl FnMut(Usage, u64) -> bool) {

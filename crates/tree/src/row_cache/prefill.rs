@@ -234,7 +234,7 @@ impl Selection {
             // As at a flush, each write counts as a use. On probation, rows that are read every few
             // seconds would be evicted before that.
             let has_room = version.rows.all.protected_room_bytes() > 0;
-            let by_uses = |is_hot| if is_hot && has_room { Origin::HotSet } else { Origin::Read };
+            let by_uses = |is_hot| if is_hot && has_room { Origin::Hot } else { Origin::Read };
             let is_rewritten = |row: &Record<'_>| self.rewritten.contains(row.key);
             let is_written_again = rows.len() > 1 || rows.iter().any(is_rewritten);
             let (origin, newest_rows) = match self.shape {

@@ -2,20 +2,19 @@
 
 use std::borrow::Cow;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tidemark_protocol::{KeyRange, Record, Records, RecordsBuilder, Timestamp};
+use tidemark_protocol::{KeyRange, MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, Timestamp};
 
 use crate::constants::SMALL_READ_BYTES;
 use crate::error::Problem;
-use crate::format::{Entry, Row, StoredEntry, compress, decompress};
+use crate::format::{Entry, Row, compress, decompress};
 
 /// The sizes of such spans' rows. Fewer bytes gain little, and more would need a loan to unpack.
 const PACKED_SPAN_BYTES: RangeInclusive<usize> = 256..=SMALL_READ_BYTES as usize;
 
-const MALFORMED: Problem = "a known range is malformed";
+pub const MALFORMED: Problem = "a known range is malformed";
 /// In place of the length of an end, where there is none.
 const OPEN: u32 = u32::MAX;
 const HEADER_BYTES: usize = 4 + 2;
@@ -37,14 +36,14 @@ pub fn is_below(key: &[u8], end: Option<&[u8]>) -> bool {
     end.is_none_or(|end| key < end)
 }
 
-/// The end of a known range and then its rows in key order, in one buffer that clones share. Its
-/// start is its key in the table. Some rows may have expired, and none is a tombstone.
+/// The end of a known range and then its rows in key order, in a buffer of type `B`. Its
+/// start is kept beside it. Some rows may have expired, and none is a tombstone.
 ///
 /// ```text
 /// the end's length u32, the rows' length u16 if they are compressed (or 0), the end, the rows
 /// ```
-#[derive(Clone)]
-pub struct Span(Arc<[u8]>);
+#[derive(Clone, Copy)]
+pub struct Span<B = Vec<u8>>(B);
 
 /// A span's rows, not compressed.
 pub struct SpanRows<'a>(Cow<'a, [u8]>);
@@ -61,25 +60,17 @@ impl Span {
             bytes.extend_from_slice(row.key);
             bytes.extend_from_slice(value);
         }
-        Self(bytes.into())
+        Self(bytes)
     }
 
     /// The same with its rows compressed, if that is worth it.
     pub fn packed(self) -> Self {
-        let (end, unpacked_bytes, rows) = self.parts();
+        let (end, unpacked_bytes, rows) = self.borrowed().parts();
         let is_due = unpacked_bytes == 0 && PACKED_SPAN_BYTES.contains(&rows.len());
         let Some(packed) = is_due.then(|| compress(rows)).flatten() else { return self };
         let mut bytes = Self::header(end, rows.len() as u16, packed.len());
         bytes.extend(packed);
-        Self(bytes.into())
-    }
-
-    /// The same rows, up to another `end`.
-    pub fn with_end(&self, end: Option<&[u8]>) -> Self {
-        let (_, unpacked_bytes, rows) = self.parts();
-        let mut bytes = Self::header(end, unpacked_bytes, rows.len());
-        bytes.extend_from_slice(rows);
-        Self(bytes.into())
+        Self(bytes)
     }
 
     /// What `row` adds to a span.
@@ -87,26 +78,8 @@ impl Span {
         ROW_HEADER_BYTES + row.key.len() + row.value.map_or(0, <[u8]>::len)
     }
 
-    pub fn size_bytes(&self) -> u64 {
-        self.0.len() as u64
-    }
-
-    /// The first key beyond it, unless it is open.
-    pub fn end(&self) -> Option<&[u8]> {
-        self.parts().0
-    }
-
-    pub fn has_rows(&self) -> bool {
-        !self.parts().2.is_empty()
-    }
-
-    pub fn rows(&self) -> SpanRows<'_> {
-        SpanRows(match self.parts() {
-            (_, 0, rows) => rows.into(),
-            (_, unpacked_bytes, packed) => {
-                decompress(packed, unpacked_bytes.into()).expect("a span was packed here").into()
-            }
-        })
+    pub fn borrowed(&self) -> Span<&[u8]> {
+        Span(&self.0)
     }
 
     /// With room for `rows_bytes`.
@@ -118,14 +91,78 @@ impl Span {
         bytes.extend_from_slice(end_bytes);
         bytes
     }
+}
 
-    fn parts(&self) -> (Option<&[u8]>, u16, &[u8]) {
-        let (&[end_bytes @ .., low, high], rest) =
-            self.0.split_first_chunk::<HEADER_BYTES>().expect("a span has a header");
+/// A span's end, the length of its rows if they are compressed, and its rows.
+type Parts<'a> = (Option<&'a [u8]>, u16, &'a [u8]);
+
+impl<'a> Span<&'a [u8]> {
+    /// Unless they were made here, [`Span::check`] must come before any other use.
+    pub fn of_bytes(bytes: &'a [u8]) -> Self {
+        Self(bytes)
+    }
+
+    pub fn bytes(&self) -> &'a [u8] {
+        self.0
+    }
+
+    pub fn copied(self) -> Span {
+        Span(self.0.to_vec())
+    }
+
+    /// The same rows, up to another `end`.
+    pub fn with_end(self, end: Option<&[u8]>) -> Span {
+        let (_, unpacked_bytes, rows) = self.parts();
+        let mut bytes = <Span>::header(end, unpacked_bytes, rows.len());
+        bytes.extend_from_slice(rows);
+        Span(bytes)
+    }
+
+    /// The first key beyond it, unless it is open.
+    pub fn end(self) -> Option<&'a [u8]> {
+        self.parts().0
+    }
+
+    pub fn has_rows(self) -> bool {
+        !self.parts().2.is_empty()
+    }
+
+    pub fn rows(self) -> SpanRows<'a> {
+        self.try_rows().expect("a span was checked")
+    }
+
+    /// Whether it is whole, and its rows are in order from `start` to its end.
+    pub fn check(self, start: &[u8]) -> Result<(), Problem> {
+        let (rows, mut last) = (self.try_rows().ok_or(MALFORMED)?, None);
+        let mut is_sound = |row: &Record<'_>| {
+            let value_bytes = row.value.map_or(0, <[u8]>::len);
+            let is_next = last.replace(Key::from_slice(row.key)).is_none_or(|it| *it < *row.key);
+            let is_within = start <= row.key && is_below(row.key, self.end());
+            is_next && is_within && row.key.len() <= MAX_KEY_BYTES && value_bytes <= MAX_VALUE_BYTES
+        };
+        let sound = rows.iter().take_while(|row| is_sound(row));
+        let sound_bytes: usize = sound.map(|row| <Span>::row_bytes(&row)).sum();
+        (sound_bytes == rows.0.len() && is_below(start, self.end())).then_some(()).ok_or(MALFORMED)
+    }
+
+    fn try_rows(self) -> Option<SpanRows<'a>> {
+        Some(SpanRows(match self.try_parts()? {
+            (_, 0, rows) => rows.into(),
+            (_, unpacked_bytes, packed) => decompress(packed, unpacked_bytes.into())?.into(),
+        }))
+    }
+
+    fn parts(self) -> Parts<'a> {
+        self.try_parts().expect("a span was checked")
+    }
+
+    fn try_parts(self) -> Option<Parts<'a>> {
+        let (&[end_bytes @ .., low, high], rest) = self.0.split_first_chunk::<HEADER_BYTES>()?;
         let (end_bytes, unpacked_bytes) =
             (u32::from_le_bytes(end_bytes), u16::from_le_bytes([low, high]));
-        let (end, rows) = rest.split_at(if end_bytes == OPEN { 0 } else { end_bytes as usize });
-        ((end_bytes != OPEN).then_some(end), unpacked_bytes, rows)
+        let (end, rows) =
+            rest.split_at_checked(if end_bytes == OPEN { 0 } else { end_bytes as usize })?;
+        Some(((end_bytes != OPEN).then_some(end), unpacked_bytes, rows))
     }
 }
 
@@ -137,8 +174,9 @@ impl SpanRows<'_> {
             let (key_bytes, header) = rest.split_first_chunk()?;
             let (value_bytes, header) = header.split_first_chunk()?;
             let (written, fields) = header.split_first_chunk()?;
-            let (key, fields) = fields.split_at(u16::from_le_bytes(*key_bytes).into());
-            let (value, after) = fields.split_at(u32::from_le_bytes(*value_bytes) as usize);
+            let (key, fields) = fields.split_at_checked(u16::from_le_bytes(*key_bytes).into())?;
+            let (value, after) =
+                fields.split_at_checked(u32::from_le_bytes(*value_bytes) as usize)?;
             rest = after;
             let timestamp = Timestamp(u64::from_le_bytes(*written));
             Some(Record { key, value: Some(value), timestamp })
@@ -156,13 +194,11 @@ impl SpanRows<'_> {
 pub struct KnownRange {
     pub start: Key,
     pub span: Span,
-    /// See [`Usage::newest_rows`](super::span_table::Usage::newest_rows).
-    pub newest_rows: u8,
 }
 
 impl KnownRange {
     pub fn keys(&self) -> KeyRange {
-        let end = self.span.end().map(Bytes::copy_from_slice);
+        let end = self.span.borrowed().end().map(Bytes::copy_from_slice);
         KeyRange { start: Bytes::copy_from_slice(&self.start), end }
     }
 
@@ -172,44 +208,6 @@ impl KnownRange {
             value: Bytes::copy_from_slice(row.value.unwrap_or_default()),
             written: row.timestamp,
         };
-        self.span.rows().iter().map(copy).collect()
-    }
-
-    /// `None` if a bound is longer than a key may be.
-    pub fn to_stored(&self) -> Option<StoredEntry> {
-        let (key, end) = (&self.start[..], self.span.end());
-        let mut records = RecordsBuilder::with_capacity(self.span.size_bytes() as usize);
-        let is_one_row = self.span.has_rows() && end == Some(&just_after(key));
-        let bounds =
-            (!is_one_row).then_some(Record { key, value: end, timestamp: Timestamp::ZERO });
-        bounds
-            .into_iter()
-            .chain(self.span.rows().iter())
-            .try_for_each(|it| records.push(it).map(drop))
-            .ok()?;
-        let reverse = !is_one_row && self.newest_rows > 0;
-        let limit = if reverse { self.newest_rows.into() } else { u32::from(!is_one_row) };
-        Some(StoredEntry::new(records.finish_loosely().into(), limit, reverse))
-    }
-
-    pub fn parse(stored: &StoredEntry) -> Result<Self, Problem> {
-        let records = Records::parse(stored.unpacked_records()?).or(Err(MALFORMED))?;
-        let first = records.iter().next().ok_or(MALFORMED)?;
-        let (start, mut end) = (Key::from_slice(first.key), first.value.map(Key::from_slice));
-        let mut rows: Vec<_> = records.iter().skip(1).collect();
-        if stored.limit == 0 {
-            end = Some(just_after(first.key));
-            rows.extend(first.value.map(|_| first));
-        }
-        rows.sort_by_key(|row| row.key);
-        let is_within =
-            |row: &Record<'_>| row.key >= first.key && is_below(row.key, end.as_deref());
-        if !rows.iter().all(|row| row.value.is_some() && is_within(row))
-            || !rows.is_sorted_by(|lower, upper| lower.key < upper.key)
-        {
-            return Err(MALFORMED);
-        }
-        let newest_rows = if stored.reverse { stored.limit.min(u8::MAX.into()) as u8 } else { 0 };
-        Ok(Self { start, span: Span::new(end.as_deref(), &rows), newest_rows })
+        self.span.borrowed().rows().iter().map(copy).collect()
     }
 }

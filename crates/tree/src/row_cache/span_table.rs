@@ -3,13 +3,16 @@
 //! Spans do not overlap, and a read goes on from one to the next where they touch. A single row is
 //! a span too, so no row is kept twice.
 
-use std::collections::BTreeMap;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 
+use bytes::Bytes;
 use smallvec::SmallVec;
+use tidemark_env::Instant;
 use tidemark_protocol::{Direction, KeyRange, Page, Record, Timestamp, lay_over};
 
+use super::image::{Image, Slot, Usage};
 use super::span::{Key, KnownRange, Span, is_below, just_after};
+use crate::error::Problem;
 use crate::format::{Entry, FlushId, PageBuilder};
 
 /// A span of several rows is no larger. It is searched row by row, and copied whole by each flush
@@ -17,15 +20,16 @@ use crate::format::{Entry, FlushId, PageBuilder};
 const MAX_SPAN_BYTES: usize = 8 << 10;
 /// A span moves to the protected tier once it has been read or rewritten this often.
 const USES_TO_PROTECT: u8 = 2;
+/// In place of [`Usage::newest_rows`], for a prefix that has only been appended to.
+pub const UNKNOWN_LIMIT: u8 = u8::MAX;
+/// It keeps this many rows.
+const GUESSED_LIMIT: usize = 16;
 /// Eviction tells ages apart by this many bits after their first, so to within 3%.
 const AGE_CLASS_BITS: u32 = 5;
 /// Bounds the time for which eviction locks a table, and so blocks its reads.
 const SPANS_PER_LOCK: usize = 256;
-
-/// What the B-tree, whose nodes are a little over half full, and the allocator add to a span.
-const SLOT_BYTES: u64 = 2 * size_of::<(Key, Slot)>() as u64 + 16;
-/// A span's place in the list that a hot set is drafted from, and then in the list of its part.
-const COPY_BYTES: u64 = 2 * size_of::<(u32, KnownRange)>() as u64;
+/// The same for repacking.
+const PAGES_PER_LOCK: usize = 32;
 
 /// Far more rows are written than are read again. So what is unused displaces little that has been
 /// used once, and neither displaces what is protected.
@@ -41,7 +45,7 @@ pub enum LruTier {
 pub enum Origin {
     Write = 0,
     Read = 1,
-    HotSet = USES_TO_PROTECT as isize,
+    Hot = USES_TO_PROTECT as isize,
 }
 
 /// How much of what is written a table keeps.
@@ -73,16 +77,6 @@ impl FlushPeriod {
     }
 }
 
-#[derive(Clone, Copy)]
-pub struct Usage {
-    /// By [`SpanTable::now`].
-    pub used_at: u32,
-    pub uses: u8,
-    /// The limit of the reads of it, if they go in reverse, or else 0. Beyond this many rows, each
-    /// that is appended pushes out the lowest. Otherwise a key's history would stay for good.
-    pub newest_rows: u8,
-}
-
 impl Usage {
     pub fn tier(self) -> LruTier {
         match self.uses {
@@ -97,24 +91,10 @@ impl Usage {
     }
 }
 
-struct Slot {
+/// A span that has been taken out of the image.
+struct Taken {
     span: Span,
     usage: Usage,
-}
-
-impl Slot {
-    fn size_bytes(&self, start: &Key) -> u64 {
-        SLOT_BYTES + self.span.size_bytes() + if start.spilled() { start.len() as u64 } else { 0 }
-    }
-
-    fn known_range(&self, start: &Key) -> KnownRange {
-        let (start, span) = (Key::from_slice(start), self.span.clone());
-        KnownRange { start, span, newest_rows: self.usage.newest_rows }
-    }
-}
-
-fn copy_bytes(start: &Key) -> u64 {
-    COPY_BYTES + if start.spilled() { start.len() as u64 } else { 0 }
 }
 
 /// Rises with `age`, by its logarithm.
@@ -133,8 +113,6 @@ pub struct TableSizes {
     pub newly_protected_bytes: u64,
     /// How much was protected when the hot set was last saved or loaded.
     pub saved_bytes: u64,
-    /// How much that was protected has been evicted since.
-    pub evicted_bytes: u64,
 }
 
 impl TableSizes {
@@ -146,24 +124,28 @@ impl TableSizes {
         self.tier_bytes[LruTier::Protected as usize]
     }
 
-    fn add_use(&mut self, start: &Key, slot: &mut Slot, now: u32) {
-        let before = slot.usage.tier();
-        slot.usage.add_use(now);
-        if slot.usage.tier() != before {
-            let size_bytes = slot.size_bytes(start);
-            self.tier_bytes[before as usize] -= size_bytes;
-            self.tier_bytes[slot.usage.tier() as usize] += size_bytes;
-            if slot.usage.tier() == LruTier::Protected {
+    fn add(&mut self, slot: Slot<'_>) {
+        self.tier_bytes[slot.usage.tier() as usize] += slot.size_bytes();
+    }
+
+    /// Returns the usage that `slot` has after one more use.
+    fn add_use(&mut self, slot: Slot<'_>, now: u32) -> Usage {
+        let (mut usage, size_bytes) = (slot.usage, slot.size_bytes());
+        usage.add_use(now);
+        if usage.tier() != slot.usage.tier() {
+            self.tier_bytes[slot.usage.tier() as usize] -= size_bytes;
+            self.tier_bytes[usage.tier() as usize] += size_bytes;
+            if usage.tier() == LruTier::Protected {
                 self.newly_protected_bytes += size_bytes;
             }
         }
+        usage
     }
 }
 
 #[derive(Default)]
 pub struct SpanTable {
-    /// By their starts.
-    slots: BTreeMap<Key, Slot>,
+    image: Image,
     pub sizes: TableSizes,
     /// Every change up to this flush id has been applied.
     pub through: FlushId,
@@ -178,6 +160,12 @@ pub struct SpanTable {
     /// Some spans lack [doubted rows](SpanTable::doubt_rows) for now. If those joined their neighbours, a
     /// family's members would share one span, and its limit of rows.
     pub is_in_doubt: bool,
+    /// Nobody has read it, and protected rows are short of room. So writes protect nothing more.
+    pub is_held_back: bool,
+    /// When its image was last saved.
+    pub saved_at: Option<Instant>,
+    /// When spans last [aged](SpanTable::age), with the LRU clock of that time.
+    pub aged_at: Option<(Instant, u32)>,
 }
 
 impl SpanTable {
@@ -190,18 +178,20 @@ impl SpanTable {
         (self.through, self.target) == (flush_id, flush_id)
     }
 
-    /// The span that has `key` within its bounds. If it has the row, this counts as a use of that.
-    pub fn get(&mut self, key: &[u8]) -> Option<Span> {
-        let at_or_below = (Unbounded, Included(key));
-        let (start, slot) = self.slots.range_mut::<[u8], _>(at_or_below).next_back()?;
-        let span = is_below(key, slot.span.end()).then(|| slot.span.clone())?;
-        let is_one_key = **start == *key && span.end() == Some(&just_after(key));
-        if is_one_key || span.rows().iter().nth(1).is_none() {
-            self.sizes.add_use(start, slot, self.now);
-        } else if span.rows().find(key).is_some() {
+    /// Applies `found` to the row of `key`, if that is within a span. If it has the row, this counts as a use of that.
+    pub fn get<T>(&mut self, key: &[u8], found: impl FnOnce(Option<Entry<'_>>) -> T) -> Option<T> {
+        let slot = self.image.slot_of(key)?;
+        let rows = slot.span.rows();
+        let (row, is_alone) = (rows.find(key), rows.iter().nth(1).is_none());
+        let (has_row, result) = (row.is_some(), found(row));
+        drop(rows);
+        if is_alone {
+            let (sizes, mut now) = (&mut self.sizes, Some(self.now));
+            self.image.change_usage(Included(key), |slot| Some(sizes.add_use(slot, now.take()?)));
+        } else if has_row {
             self.note_read((key, Some(&just_after(key))), 0);
         }
-        Some(span)
+        Some(result)
     }
 
     /// The first rows of `range` that are live. Where they are not all known, the error has those
@@ -212,7 +202,7 @@ impl SpanTable {
         mut page: PageBuilder,
         is_live: impl Fn(&Record<'_>) -> bool,
     ) -> Result<Page, Page> {
-        let fills = |span: &Span| {
+        let fills = |span: Span<&[u8]>| {
             let is_wanted = |row: &Record<'_>| range.contains(row.key) && is_live(row);
             let all = span.rows();
             let rows: SmallVec<[_; 16]> = all.iter().filter(is_wanted).collect();
@@ -230,16 +220,15 @@ impl SpanTable {
         &self,
         range: &KeyRange,
         direction: Direction,
-        mut fills: impl FnMut(&Span) -> bool,
+        mut fills: impl FnMut(Span<&[u8]>) -> bool,
     ) -> Option<bool> {
         let (start, end) = (&range.start[..], range.end.as_deref());
         Some(match direction {
             Direction::Forward => {
-                let mut reached = &self.slot_of(start)?.0[..];
-                let mut rest = self.slots.range::<[u8], _>((Included(reached), Unbounded));
+                let mut reached = self.image.slot_of(start)?.start;
+                let mut rest = self.image.from(reached);
                 loop {
-                    let (_, Slot { span, .. }) =
-                        rest.next().filter(|(from, _)| ***from == *reached)?;
+                    let Slot { span, .. } = rest.next().filter(|slot| slot.start == reached)?;
                     match (fills(span), span.end().filter(|to| is_below(to, end))) {
                         (false, Some(to)) => reached = to,
                         (is_full, _) => break is_full,
@@ -247,14 +236,14 @@ impl SpanTable {
                 }
             }
             Direction::Reverse => {
-                let (mut rest, mut reached) = (self.slots.range::<[u8], _>(below(end)), end);
+                let (mut rest, mut reached) = (self.image.below(below(end)), end);
                 loop {
-                    let (from, Slot { span, .. }) = rest.next_back()?;
+                    let Slot { start: from, span, .. } = rest.next()?;
                     if span.end().is_some_and(|to| is_below(to, reached)) {
                         return None;
                     }
                     match fills(span) {
-                        false if **from > *start => reached = Some(from),
+                        false if from > start => reached = Some(from),
                         is_full => break is_full,
                     }
                 }
@@ -265,19 +254,20 @@ impl SpanTable {
     /// Counts a read from `start` to `end` as a use of the rows there. They get spans of their own,
     /// or they would keep all their neighbours in memory and in the hot set.
     pub fn note_read(&mut self, (start, end): (&[u8], Option<&[u8]>), newest_rows: u8) {
-        self.split_at(start);
-        end.inspect(|end| self.split_at(end));
-        let spans = self.slots.range_mut::<[u8], _>(below(end)).rev();
-        for (from, slot) in spans.take_while(|(_, slot)| is_below(start, slot.span.end())) {
-            self.sizes.add_use(from, slot, self.now);
+        self.split_at(start, true);
+        end.inspect(|end| self.split_at(end, false));
+        let (sizes, now) = (&mut self.sizes, self.now);
+        self.image.change_usage(below(end), |slot| {
+            let mut usage = is_below(start, slot.span.end()).then(|| sizes.add_use(slot, now))?;
             // A read that only looks beyond the last row has no need of the lower ones.
             if newest_rows > 0
-                || slot.usage.newest_rows > 0 && slot.span.rows().iter().any(|row| row.key >= start)
+                || usage.newest_rows > 0 && slot.span.rows().iter().any(|row| row.key >= start)
             {
-                let kept = &mut slot.usage.newest_rows;
-                *kept = if newest_rows > 0 { newest_rows.max(*kept) } else { 0 };
+                let kept = Some(usage.newest_rows).filter(|&it| it != UNKNOWN_LIMIT).unwrap_or(0);
+                usage.newest_rows = if newest_rows > 0 { newest_rows.max(kept) } else { 0 };
             }
-        }
+            Some(usage)
+        });
     }
 
     /// Learns that `rows`, in key order, are all that live from `start` to `end` as of
@@ -292,23 +282,17 @@ impl SpanTable {
         let usage = Usage { used_at: self.now, uses: origin as u8, newest_rows };
         let mut next = Some(Key::from_slice(start));
         while let Some(from) = next.take().filter(|from| is_below(from, end)) {
-            if let Some((_, known)) = self.slot_of(&from) {
+            if let Some(known) = self.image.slot_of(&from) {
                 next = known.span.end().map(Key::from_slice);
                 continue;
             }
-            let above = self.slots.range::<Key, _>(&from..).next().map(|(start, _)| start);
-            next = above.filter(|above| is_below(above, end)).cloned();
+            let above = self.image.from(&from).next().map(|slot| slot.start);
+            next = above.filter(|above| is_below(above, end)).map(Key::from_slice);
             let to = next.as_deref().or(end);
             rows = &rows[rows.partition_point(|row| *row.key < *from)..];
             let within = &rows[..rows.partition_point(|row| is_below(row.key, to))];
             self.put_cut(&from, to, within, (usage, Some(usage)));
         }
-    }
-
-    /// As [`SpanTable::learn`], for a range of a hot set.
-    pub fn learn_hot(&mut self, KnownRange { start, span, newest_rows }: &KnownRange) {
-        let rows = span.rows();
-        self.learn((start, span.end()), &Vec::from_iter(rows.iter()), Origin::HotSet, *newest_rows);
     }
 
     /// Takes in rows and tombstones in key order.
@@ -320,9 +304,9 @@ impl SpanTable {
     ) {
         while let Some(first) = changes.first().map(record) {
             let mut count = 1;
-            if let Some((start, slot)) = self.slot_of(first.key) {
+            if let Some(slot) = self.image.slot_of(first.key) {
                 count = changes.partition_point(|change| is_below(change.key, slot.span.end()));
-                self.update(&start.clone(), &changes[..count], keep, &is_live);
+                self.update(&Key::from_slice(slot.start), &changes[..count], keep, &is_live);
             } else if let Keep::Rows { max_bytes, period } = keep
                 && first.size_bytes() <= max_bytes
             {
@@ -342,7 +326,8 @@ impl SpanTable {
         keep: Keep,
         is_live: impl Fn(&Record<'_>) -> bool,
     ) {
-        let Slot { span, mut usage } = self.remove(start);
+        let Taken { span, mut usage } = self.remove(start);
+        let span = span.borrowed();
         let old = span.rows();
         let last = old.iter().last().map(|row| row.key);
         let rows = lay_over(changes.iter().map(record), old.iter(), false, Direction::Forward);
@@ -350,6 +335,7 @@ impl SpanTable {
         let appended = rows.len() - rows.partition_point(|row| Some(row.key) <= last);
         let pushed_out = match usage.newest_rows {
             0 => 0,
+            UNKNOWN_LIMIT => appended.min(rows.len().saturating_sub(GUESSED_LIMIT)),
             limit => appended.min(rows.len().saturating_sub(limit.into())),
         };
         let rows = &rows[pushed_out..];
@@ -358,7 +344,9 @@ impl SpanTable {
         // append to a range that has been read. One in the middle says nothing about the other rows.
         let (before, protected_bytes) = (usage.tier(), self.sizes.protected_bytes());
         let highest = changes.last().map(|change| change.key);
-        match highest == last || highest > last && usage.uses > 0 {
+        let is_wanted = usage.uses > 0 || usage.newest_rows == UNKNOWN_LIMIT;
+        let may_rise = !self.is_held_back || before != LruTier::Probation;
+        match may_rise && (highest == last || highest > last && is_wanted) {
             true => usage.add_use(self.now),
             false => usage.used_at = self.now,
         }
@@ -381,68 +369,104 @@ impl SpanTable {
     /// if a compaction has left the older runs half done.
     pub fn doubt_rows(&mut self, from: Option<Timestamp>, newest_older: Option<Timestamp>) {
         self.is_in_doubt = true;
-        self.slots.retain(|start, slot| {
-            let old = slot.span.rows();
-            if old.iter().all(|row| Some(row.timestamp) < from) {
-                return true;
+        let is_doubted =
+            |slot: &Slot<'_>| slot.span.rows().iter().any(|row| Some(row.timestamp) >= from);
+        let mut rest = Key::new();
+        while let Some(start) =
+            { self.image.from(&rest).find(is_doubted).map(|it| Key::from_slice(it.start)) }
+        {
+            let Taken { span, usage } = self.remove(&start);
+            let (old, end) = (span.borrowed().rows(), span.borrowed().end());
+            if !old.iter().any(|row| (from..=newest_older).contains(&Some(row.timestamp))) {
+                let rows = Vec::from_iter(old.iter().filter(|row| Some(row.timestamp) < from));
+                self.insert(&start, Taken { span: Span::new(end, &rows), usage });
             }
-            let tier_bytes = &mut self.sizes.tier_bytes[slot.usage.tier() as usize];
-            *tier_bytes -= slot.size_bytes(start);
-            if old.iter().any(|row| (from..=newest_older).contains(&Some(row.timestamp))) {
-                return false;
+            rest = just_after(&start);
+        }
+    }
+
+    /// How many bytes of protected spans are in each [`age_class`].
+    pub fn protected_bytes_by_age(&self) -> Vec<u64> {
+        let mut class_bytes = vec![0; age_class(u32::MAX) + 1];
+        for slot in self.image.from(&[]).filter(|slot| slot.usage.tier() == LruTier::Protected) {
+            class_bytes[self.age_class_of(slot.usage)] += slot.size_bytes();
+        }
+        class_bytes
+    }
+
+    pub fn age_class_of(&self, usage: Usage) -> usize {
+        age_class(self.now.wrapping_sub(usage.used_at))
+    }
+
+    /// Copies some spans from `from` on to the end of `copy`, if it `takes` them. Returns where to go on.
+    /// This counts as no use.
+    pub fn copy_to(
+        &self,
+        copy: &mut Self,
+        from: &[u8],
+        max_bytes: u64,
+        mut takes: impl FnMut(Usage, u64) -> bool,
+    ) -> Option<Key> {
+        let mut rest = self.image.from(from);
+        for slot in rest.by_ref().take(SPANS_PER_LOCK) {
+            if takes(slot.usage, slot.size_bytes()) {
+                copy.sizes.add(slot);
+                copy.image.insert(slot);
             }
-            let rows = old.iter().filter(|row| Some(row.timestamp) < from);
-            let span = Span::new(slot.span.end(), &Vec::from_iter(rows));
-            slot.span = if self.packs && slot.usage.uses > 0 { span.packed() } else { span };
-            *tier_bytes += slot.size_bytes(start);
-            true
+            if copy.sizes.all_bytes() >= max_bytes {
+                break;
+            }
+        }
+        rest.next().map(|slot| Key::from_slice(slot.start))
+    }
+
+    /// Puts the protected spans on probation that have not been used since the LRU clock was at `since`.
+    pub fn age(&mut self, since: u32) {
+        let tier_bytes = &mut self.sizes.tier_bytes;
+        self.image.change_usage(Unbounded, |slot| {
+            let mut usage = slot.usage;
+            if usage.tier() == LruTier::Protected
+                && usage.used_at.wrapping_sub(since).cast_signed() < 0
+            {
+                usage.uses = Origin::Read as u8;
+                tier_bytes[LruTier::Protected as usize] -= slot.size_bytes();
+                tier_bytes[LruTier::Probation as usize] += slot.size_bytes();
+            }
+            Some(usage)
         });
     }
 
-    /// In key order. This counts as no use.
-    /// What a copy of all protected spans would take, beside the rows that it shares with them.
-    pub fn protected_copy_bytes(&self) -> u64 {
-        self.protected().map(|(start, _)| copy_bytes(start)).sum()
+    /// The pages of its image, as they are stored.
+    pub fn into_pages(self) -> Vec<Bytes> {
+        self.image.into_pages()
     }
 
-    /// The protected spans that were last used, as many as can be copied in `max_bytes`. Each has
-    /// its age.
-    pub fn hottest(&self, max_bytes: u64) -> Vec<(u32, KnownRange)> {
-        let age = |slot: &Slot| self.now.wrapping_sub(slot.usage.used_at);
-        let mut class_bytes = vec![0; age_class(u32::MAX) + 1];
-        for (start, slot) in self.protected() {
-            class_bytes[age_class(age(slot))] += copy_bytes(start);
-        }
-        let mut left_bytes = max_bytes;
-        for room_bytes in &mut class_bytes {
-            *room_bytes = left_bytes.min(*room_bytes);
-            left_bytes -= *room_bytes;
-        }
-        let mut ranges = Vec::with_capacity(((max_bytes - left_bytes) / COPY_BYTES) as usize);
-        for (start, slot) in self.protected() {
-            let room_bytes = &mut class_bytes[age_class(age(slot))];
-            if let Some(left_bytes) = room_bytes.checked_sub(copy_bytes(start)) {
-                *room_bytes = left_bytes;
-                ranges.push((age(slot), slot.known_range(start)));
-            }
-        }
-        ranges
+    /// Adds a stored page above all its spans.
+    pub fn push_page(&mut self, page: &[u8]) -> Result<(), Problem> {
+        self.image.push_page(page, self.now, |slot| self.sizes.add(slot))
     }
 
-    fn protected(&self) -> impl Iterator<Item = (&Key, &Slot)> {
-        self.slots.iter().filter(|(_, slot)| slot.usage.tier() == LruTier::Protected)
+    /// Whether changes have left its pages so empty that they are worth [repacking](SpanTable::repack).
+    pub fn is_loose(&self) -> bool {
+        self.image.is_loose(self.sizes.all_bytes())
+    }
+
+    /// Fills some pages from `from` on. Returns where to go on.
+    pub fn repack(&mut self, from: &[u8]) -> Option<Key> {
+        self.image.repack(from, PAGES_PER_LOCK)
     }
 
     /// About `max_bytes` of the spans that end above `from`, and the start of the next.
     pub fn ranges_from(&self, from: &[u8], max_bytes: u64) -> (Vec<KnownRange>, Option<Key>) {
-        let first = self.slot_of(from).map_or(from, |(start, _)| start);
+        let first = self.image.slot_of(from).map_or(from, |slot| slot.start);
         let (mut ranges, mut size_bytes) = (Vec::new(), 0);
-        for (start, slot) in self.slots.range::<[u8], _>((Included(first), Unbounded)) {
+        for slot in self.image.from(first) {
+            let start = Key::from_slice(slot.start);
             if size_bytes >= max_bytes {
-                return (ranges, Some(start.clone()));
+                return (ranges, Some(start));
             }
-            size_bytes += slot.size_bytes(start);
-            ranges.push(slot.known_range(start));
+            size_bytes += slot.size_bytes() + size_of::<KnownRange>() as u64;
+            ranges.push(KnownRange { start, span: slot.span.copied() });
         }
         (ranges, None)
     }
@@ -450,37 +474,33 @@ impl SpanTable {
     /// Shows `evicts` the usage and the size of some spans from `from` on, and removes those that it
     /// picks. Returns where to go on.
     pub fn sweep(&mut self, from: Key, mut evicts: impl FnMut(Usage, u64) -> bool) -> Option<Key> {
-        let mut rest = self.slots.range(from..);
+        let mut rest = self.image.from(&from);
         let some = rest.by_ref().take(SPANS_PER_LOCK);
-        let picked = some.filter(|(start, slot)| evicts(slot.usage, slot.size_bytes(start)));
-        let picked: Vec<_> = picked.map(|(start, _)| start.clone()).collect();
-        let next = rest.next().map(|(start, _)| start.clone());
-        let protected_bytes = self.sizes.protected_bytes();
-        picked.iter().for_each(|start| _ = self.remove(start));
-        self.sizes.evicted_bytes += protected_bytes - self.sizes.protected_bytes();
+        let picked = some.filter(|slot| evicts(slot.usage, slot.size_bytes()));
+        let picked: Vec<_> = picked.map(|slot| Key::from_slice(slot.start)).collect();
+        let next = rest.next().map(|slot| Key::from_slice(slot.start));
+        drop(rest);
+        picked.iter().for_each(|start| self.discard(start));
         next
     }
 
-    /// Only a span that has rows on both sides.
-    fn split_at(&mut self, key: &[u8]) {
-        let Some((start, slot)) = self.slot_of(key).filter(|(start, _)| ***start != *key) else {
-            return;
-        };
-        let span = slot.span.clone();
-        let all = span.rows();
+    /// At a bound of a read, and only a span that has rows on both sides.
+    fn split_at(&mut self, key: &[u8], is_start: bool) {
+        let Some(slot) = self.image.slot_of(key).filter(|slot| slot.start != key) else { return };
+        let all = slot.span.rows();
         let lower_rows = all.iter().take_while(|row| row.key < key).count();
         if lower_rows == 0 || all.iter().nth(lower_rows).is_none() {
             return;
         }
-        let start = start.clone();
-        let (usage, rows) = (self.remove(&start).usage, Vec::from_iter(all.iter()));
-        self.put(&start, Some(key), &rows[..lower_rows], usage);
-        self.put(key, span.end(), &rows[lower_rows..], usage);
-    }
-
-    fn slot_of(&self, key: &[u8]) -> Option<(&Key, &Slot)> {
-        let below = self.slots.range::<[u8], _>((Unbounded, Included(key))).next_back();
-        below.filter(|(_, slot)| is_below(key, slot.span.end()))
+        let start = Key::from_slice(slot.start);
+        let Taken { span, usage } = self.remove(&start);
+        let (all, end) = (span.borrowed().rows(), span.borrowed().end());
+        let rows = Vec::from_iter(all.iter());
+        // The first read of a prefix that was kept on a guess shows how many of its rows matter.
+        let is_surplus = is_start && usage.newest_rows == UNKNOWN_LIMIT;
+        let unused = Usage { uses: Origin::Write as u8, newest_rows: 0, ..usage };
+        self.put(&start, Some(key), &rows[..lower_rows], if is_surplus { unused } else { usage });
+        self.put(key, end, &rows[lower_rows..], usage);
     }
 
     /// As [`SpanTable::put`], in spans of a bounded size. The highest is filled first, since appends
@@ -495,7 +515,7 @@ impl SpanTable {
         loop {
             let mut size_bytes = 0;
             let too_many = rows.iter().rposition(|row| {
-                size_bytes += Span::row_bytes(row);
+                size_bytes += <Span>::row_bytes(row);
                 size_bytes > MAX_SPAN_BYTES
             });
             // A span has at least one row, however large.
@@ -515,45 +535,54 @@ impl SpanTable {
         if !is_below(start, end) {
             return;
         }
-        let (mut start, mut slot) =
-            (Key::from_slice(start), Slot { span: Span::new(end, rows), usage });
+        let (mut start, mut taken) =
+            (Key::from_slice(start), Taken { span: Span::new(end, rows), usage });
         let may_join = !self.is_in_doubt;
-        let joins = |slot: &Slot, other: &Slot| {
-            may_join && !(slot.span.has_rows() && other.span.has_rows())
+        let joins = |own: &Taken, other: Slot<'_>| {
+            may_join && !(own.span.borrowed().has_rows() && other.span.has_rows())
         };
-        if let Some((lower_start, lower)) = self.slots.range::<Key, _>(..&start).next_back()
-            && lower.span.end() == Some(&start)
-            && joins(&slot, lower)
+        let lower = self.image.below(Excluded(&start)).next();
+        if let Some(lower) = lower.filter(|&it| it.span.end() == Some(&start) && joins(&taken, it))
         {
-            start = lower_start.clone();
-            slot = join(self.remove(&start), slot);
+            start = Key::from_slice(lower.start);
+            taken = join(self.remove(&start), taken);
         }
         if let Some(end) = end
-            && self.slots.get(end).is_some_and(|upper| joins(&slot, upper))
+            && self.image.slot_of(end).is_some_and(|upper| joins(&taken, upper))
         {
-            slot = join(slot, self.remove(&Key::from_slice(end)));
+            taken = join(taken, self.remove(end));
         }
-        if self.packs && slot.usage.uses > 0 {
-            slot.span = slot.span.packed();
-        }
-        self.sizes.tier_bytes[slot.usage.tier() as usize] += slot.size_bytes(&start);
-        assert!(self.slots.insert(start, slot).is_none(), "spans overlap");
+        self.insert(&start, taken);
     }
 
-    fn remove(&mut self, start: &[u8]) -> Slot {
-        let (start, slot) = self.slots.remove_entry(start).expect("a span starts there");
-        self.sizes.tier_bytes[slot.usage.tier() as usize] -= slot.size_bytes(&start);
-        slot
+    fn insert(&mut self, start: &[u8], Taken { span, usage }: Taken) {
+        let span = if self.packs && usage.uses > 0 { span.packed() } else { span };
+        let slot = Slot { start, span: span.borrowed(), usage };
+        self.sizes.add(slot);
+        self.image.insert(slot);
+    }
+
+    fn remove(&mut self, start: &[u8]) -> Taken {
+        let slot = self.image.slot_of(start).expect("a span starts there");
+        let taken = Taken { span: slot.span.copied(), usage: slot.usage };
+        self.discard(start);
+        taken
+    }
+
+    fn discard(&mut self, start: &[u8]) {
+        let slot = self.image.slot_of(start).expect("a span starts there");
+        self.sizes.tier_bytes[slot.usage.tier() as usize] -= slot.size_bytes();
+        self.image.remove(start);
     }
 }
 
-fn below(end: Option<&[u8]>) -> (Bound<&[u8]>, Bound<&[u8]>) {
-    (Unbounded, end.map_or(Unbounded, Excluded))
+fn below(end: Option<&[u8]>) -> Bound<&[u8]> {
+    end.map_or(Unbounded, Excluded)
 }
 
 /// Of two that touch, at most one has rows. Its usage is the one that counts.
-fn join(lower: Slot, upper: Slot) -> Slot {
-    let weight = |slot: &Slot| (slot.span.has_rows(), slot.usage.uses);
+fn join(lower: Taken, upper: Taken) -> Taken {
+    let weight = |it: &Taken| (it.span.borrowed().has_rows(), it.usage.uses);
     let main = if weight(&lower) >= weight(&upper) { &lower } else { &upper };
     let [first, second] = [lower.usage, upper.usage];
     let is_later = second.used_at.wrapping_sub(first.used_at).cast_signed() > 0;
@@ -562,7 +591,7 @@ fn join(lower: Slot, upper: Slot) -> Slot {
         uses: main.usage.uses,
         newest_rows: first.newest_rows.max(second.newest_rows),
     };
-    Slot { span: main.span.with_end(upper.span.end()), usage }
+    Taken { span: main.span.borrowed().with_end(upper.span.borrowed().end()), usage }
 }
 
 pub fn record<'a>(entry: &Entry<'a>) -> Record<'a> {

@@ -5,7 +5,7 @@ use tidemark_protocol::{Direction, KeyRange, Page, QueryRef, RangeRef, Record};
 
 use super::cache::RowCache;
 use super::span::{Key, just_after};
-use super::span_table::{Origin, record};
+use super::span_table::{Origin, UNKNOWN_LIMIT, record};
 use crate::format::{Entry, PageBuilder};
 use crate::sst::TableSlot;
 use crate::version::Version;
@@ -39,8 +39,7 @@ impl SuperVersion {
         _hash: u64,
         found: impl FnOnce(Option<Entry<'_>>) -> T,
     ) -> Option<T> {
-        let span = self.rows.find(self.flush_id, |table| table.get(key))?;
-        Some(found(span.rows().find(key)))
+        self.rows.find(self.flush_id, |table| table.get(key, found))
     }
 
     /// The page that the runs would give at this version's stream time, if all of it is known.
@@ -159,9 +158,10 @@ fn covered<'a>(
     }
 }
 
-/// [`Usage::newest_rows`](super::span_table::Usage::newest_rows) for a read.
+/// [`Usage::newest_rows`](super::image::Usage::newest_rows) for a read.
 fn newest_rows(direction: Direction, max_rows: usize) -> u8 {
-    if direction == Direction::Reverse { max_rows.try_into().unwrap_or(0) } else { 0 }
+    let limit = u8::try_from(max_rows).ok().filter(|&limit| limit != UNKNOWN_LIMIT);
+    limit.filter(|_| direction == Direction::Reverse).unwrap_or(0)
 }
 
 impl Deref for SuperVersion {

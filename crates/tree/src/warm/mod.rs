@@ -4,13 +4,13 @@
 //! does the work. Downloads that fill the disk cache wait for the `fill_budget`.
 //! The `refill_loop` makes up for lost files, and a `heat_report` tells a follower with a small disk
 //! which chunks to keep. The primary's
-//! `hot_set_uploader` saves the row cache for its successors. Without a disk cache, the
+//! `image_uploader` saves the row cache for its successors. Without a disk cache, the
 //! `prefill_loop` fills the row caches that reads keep missing.
 
 mod executor;
 mod fill_budget;
 mod heat_report;
-mod hot_set_uploader;
+mod image_uploader;
 mod plan;
 mod prefill_loop;
 mod refill_loop;
@@ -19,7 +19,7 @@ mod warmer;
 pub(crate) use self::executor::{Lane, Lanes};
 pub(crate) use self::fill_budget::FillBudget;
 pub use self::heat_report::HeatReporter;
-pub(crate) use self::hot_set_uploader::HotSetUploader;
+pub(crate) use self::image_uploader::ImageUploader;
 pub(crate) use self::plan::Role;
 pub(crate) use self::prefill_loop::prefill_loop;
 pub(crate) use self::refill_loop::refill_loop;

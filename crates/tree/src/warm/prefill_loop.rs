@@ -1,6 +1,6 @@
 //! Starts a [`Prefill`] for each replica whose misses have asked for as many GETs as that takes. So
-//! prefills at most double a node's GETs, however little they help. A replica that has lost rows of its hot set
-//! gets a [`Reload`] instead.
+//! prefills at most double a node's GETs, however little they help. A replica whose image waits
+//! for room loads that instead, once it has some.
 //!
 //! By the same rule a run that reads keep missing is read into the block cache, if that has room to
 //! spare. Its rows lie by time, which suits ranges that ask for what was written lately.
@@ -16,12 +16,12 @@ use crate::constants::{
     BUFFERS_PART, CATCH_UP_FILES_AT_ONCE, PREFILL_CHECK_INTERVAL, UNPACKED_TO_STORED,
 };
 use crate::manifest::{VersionSet, VersionSets};
-use crate::resources::{FillGuard, Purpose};
-use crate::row_cache::{Prefill, Reload, RowCache, RowCaches, Share, SuperVersion};
+use crate::resources::{FillGuard, Priority, Purpose};
+use crate::row_cache::{Prefill, RowCache, RowCaches, Share, SuperVersion};
 use crate::sst::Sst;
-use crate::version::Run;
+use crate::version::{HotSet, Run};
 
-/// Prefills and reloads have at most this part of a second's GETs under way. More would take longer
+/// Prefills have at most this part of a second's GETs under way. More would take longer
 /// each, and so be overtaken by more flushes.
 const PREFILL_GETS_PART: u32 = 3;
 /// They may have this many on any node.
@@ -32,7 +32,7 @@ const DISPLACED_BLOCKS_PART: u64 = 4;
 /// No run is read whole for fewer misses than this.
 const MIN_MISSES_TO_LOAD_RUN: u64 = 4;
 
-/// Bounds the memory of prefills and reloads, and their GETs. Each takes the larger of its two shares.
+/// Bounds the memory of prefills, and their GETs. Each takes the larger of its two shares.
 struct Turns {
     semaphore: ByteSemaphore,
     bytes_per_get: u64,
@@ -62,17 +62,20 @@ pub async fn prefill_loop(
     loop {
         caches.missed.notified().await;
         run_load.take_if(|load| load.now_or_never().is_some());
-        let shares = caches.shares();
+        let (shares, mut coming_bytes) = (caches.shares(), 0);
         for replica in replicas.all() {
             let Some(version) = replica.current() else { continue };
             let (rows, gets) = (&version.rows, &version.io.resources.gets);
-            if let Some(plan) = Reload::plan(&version) {
-                if !rows.warm_up.is_filling()
-                    && let Some(filling) = rows.warm_up.start_prefilling()
+            if rows.awaits_room() {
+                // Those that are on their way have their room already.
+                let size_bytes = version.hot_set.as_ref().map_or(0, HotSet::size_bytes);
+                if rows.warm_up.is_filling() {
+                    coming_bytes += size_bytes;
+                } else if rows.has_missed_lately()
+                    && caches.has_room_to_protect(coming_bytes + 2 * size_bytes)
                 {
-                    let turn = (turns.clone(), (plan.size_bytes(), plan.gets));
-                    let reload = reload(Arc::downgrade(&replica), turn, filling);
-                    env.detach(env.spawn_on(Pool::Flush, reload));
+                    coming_bytes += size_bytes;
+                    replica.start_row_catch_up(Priority::Warming);
                 }
             } else if let Some(share) = shares.of(rows).filter(|_| rows.may_prefill(env.now()))
                 && let Some(plan) = Prefill::plan(&version, share, gets.is_scarce())
@@ -140,16 +143,4 @@ async fn prefill(
     // A file that is corrupt or missing is for the reads that need it to report.
     let is_overtaken = plan.run(&version).await == Ok(false);
     version.rows.note_prefill((!is_overtaken).then(|| resources.env.now()));
-}
-
-async fn reload(
-    replica: Weak<VersionSet>,
-    (turns, cost): (Arc<Turns>, (u64, u64)),
-    _filling: FillGuard,
-) {
-    let _turn = turns.acquire(cost).await;
-    let Some(version) = replica.upgrade().and_then(|replica| replica.current()) else { return };
-    let Some(plan) = Reload::plan(&version) else { return };
-    plan.run(&version).await;
-    version.rows.note_prefill(None);
 }

@@ -9,6 +9,7 @@ mod families;
 mod file_filters;
 mod fills;
 mod fixture;
+mod images;
 mod known_ranges;
 mod late_filters;
 mod late_uploads;

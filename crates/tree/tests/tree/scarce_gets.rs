@@ -38,51 +38,6 @@ async fn read(writer: &Writer, numbers: impl Iterator<Item = u64>) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn evicted_rows_come_back_from_the_hot_set_with_the_writes_since() {
-    let world = World::new(1);
-    let node =
-        world.node(&Config { warmth: Warmth::None, memory_bytes: 6 << 20, ..config() }, None);
-    let writers = cold_trees(&world, &node, 2).await;
-    let (writer, other, hot) = (&writers[0], &writers[1], || (100..ROWS).step_by(100));
-    for _ in 0..2 {
-        read(writer, hot().chain([0])).await;
-    }
-    world.settle().await;
-    for first in (0..ROWS).step_by(500).flat_map(|first| [first; 2]) {
-        read(other, first..first + 500).await;
-    }
-    let keep_gets_scarce = join_all((0..16).map(async |file| {
-        for number in (file * ROWS / 16..).step_by(40).take(60).cycle() {
-            read(other, [number].into_iter()).await;
-            world.env.sleep(SECOND / 100).await;
-        }
-    }));
-    let reload = async {
-        world.env.sleep(2 * SECOND).await;
-        // Enough flushes for a new hot set, which would lack the evicted rows.
-        for _ in 0..3 {
-            put(writer, ROWS..ROWS + 1000).await.unwrap();
-        }
-        crate::prefills::publish(
-            writer,
-            tidemark_protocol::Prefix::NONE,
-            [(key(0).into(), None, 0)],
-        )
-        .await;
-        read(writer, hot()).await;
-    };
-    tokio::select! {
-        biased;
-        () = reload => {}
-        _ = keep_gets_scarce => unreachable!(),
-    }
-    assert_eq!(node.metric("hot_sets_loaded"), 1);
-    let view = writer.view().unwrap();
-    assert_eq!(view.get(&key(0)).await, Ok(None));
-    view.verify_cache().await.unwrap();
-}
-
-#[tokio::test(start_paused = true)]
 async fn reads_that_wait_for_a_get_are_answered_by_a_prefill_that_begins_later() {
     let world = World::new(1);
     let node = world.node(&Config { memory_bytes: 1 << 30, ..Config::default() }, None);
@@ -127,16 +82,15 @@ async fn the_checks_before_deletes_take_a_small_part_of_the_gets() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn where_standbys_stay_cold_every_second_flush_is_followed_by_a_hot_set() {
+async fn where_standbys_stay_cold_each_flush_carries_an_image() {
     let world = World::new(1);
     let node = world.node(&Config { warmth: Warmth::None, ..Config::default() }, None);
     let writer = node.claim().await;
     for flush in 1..=8 {
-        let rows = if flush == 1 { 10_000 } else { 100 };
-        put(&writer, flush * ROWS..flush * ROWS + rows).await.unwrap();
+        put(&writer, flush * ROWS..flush * ROWS + 100).await.unwrap();
         assert_eq!(writer.view().unwrap().get(&key(0)).await, Ok(None));
-        world.env.sleep(Config::default().hot_set_age / 32).await;
-        assert_eq!(node.metric("hot_sets_saved"), flush / 2);
+        assert_eq!(node.metric("hot_sets_saved"), flush - 1);
+        world.env.sleep(Config::default().hot_set_age / 6).await;
     }
 }
 

@@ -1,0 +1,46 @@
+//! Where a version has no rows, as its manifest alone shows. What a flush writes there is known without a read.
+
+use bytes::Bytes;
+use tidemark_protocol::{KeyRange, Settings};
+
+use crate::format::{FlushId, SstMeta, abbreviated_key};
+use crate::version::Version;
+
+/// The version that a flush starts from.
+pub struct FlushBase {
+    pub(super) flush_id: FlushId,
+    /// From this key on it has no rows.
+    pub(super) empty_from: Option<Bytes>,
+    settings: Settings,
+    /// The highest suffix after a prefix and its tag, for each member of a family or else for the store. It is
+    /// `u64::MAX` if some file does not say.
+    highest_suffixes: Vec<u64>,
+}
+
+impl FlushBase {
+    pub fn of(version: &Version) -> Self {
+        // A manifest may have only the beginning of a file's last key.
+        let lasts = version.runs.iter().filter_map(|run| run.files.last());
+        let mut ends = lasts.map(|file| KeyRange::prefix(&file.meta.last).end);
+        let empty_from = ends.try_fold(Bytes::new(), |highest, end| Some(highest.max(end?)));
+        let settings = version.settings().store;
+        let highest_in = |file: &SstMeta, tag: usize| match settings.family.is_none() {
+            _ if file.prefix() != settings.prefix => u64::MAX,
+            true => file.highest_suffix,
+            false => file.member_suffixes.as_chunks().0.get(tag).map_or(u64::MAX, |&[_, it]| it),
+        };
+        let highest = |tag| version.files().map(|it| highest_in(&it.meta, tag)).max().unwrap_or(0);
+        let tags = 0..settings.family.retentions_ms().len().max(1);
+        let highest_suffixes = tags.map(highest).collect();
+        Self { flush_id: version.flush_id, empty_from, settings, highest_suffixes }
+    }
+
+    /// If `key` is above all rows of its prefix, the keys from it to that prefix's end.
+    pub(super) fn appended_range(&self, key: &[u8]) -> Option<KeyRange> {
+        let prefix = self.settings.range_prefix().of(key)?;
+        let tag = if self.settings.family.is_none() { 0 } else { *prefix.last()? };
+        let highest = *self.highest_suffixes.get(usize::from(tag))?;
+        (abbreviated_key::suffix(key, prefix.len()) > highest)
+            .then(|| KeyRange { start: Bytes::copy_from_slice(key), ..KeyRange::prefix(prefix) })
+    }
+}

@@ -1,0 +1,151 @@
+//! Images that flushes carry, that writes build, and that wait for room.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use fastrand::Rng;
+use futures::future::join_all;
+use tidemark_protocol::{Direction, KeyRange, Prefix, Settings, Timestamp};
+use tidemark_tree::{Config, PartitionMeta, Row, Warmth, Writer};
+
+use crate::world::{Node, Update, World, head, key, put, records, value};
+
+const FLUSH_AGE: Duration = Duration::from_secs(5);
+const ROWS: u64 = 40_000;
+
+/// No tree of [`ROWS`] fits in it.
+fn cold() -> Config {
+    let (memory_bytes, hot_set_age) = (4 << 20, 6 * FLUSH_AGE);
+    Config { memory_bytes, hot_set_age, warmth: Warmth::None, ..Config::default() }
+}
+
+async fn flush(world: &World, writer: &Writer, settings: Settings, updates: Vec<Update>) {
+    world.env.sleep(FLUSH_AGE).await;
+    let stream_time = Timestamp(updates.iter().map(|update| update.2).max().unwrap_or(0));
+    let batch = writer.batch(records(updates), Timestamp::ZERO);
+    writer.publish(vec![batch], PartitionMeta { stream_time, ..head(settings) }).await.unwrap();
+}
+
+async fn read(writer: &Writer, numbers: impl Iterator<Item = u64>) -> Vec<Option<Vec<u8>>> {
+    let view = &writer.view().unwrap();
+    let get = async |number| view.get(&key(number)).await.unwrap().map(|row| row.value.to_vec());
+    join_all(numbers.map(get)).await
+}
+
+fn file_gets(node: &Node) -> u64 {
+    node.metric("miss_gets") + node.metric("background_gets")
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_get_gives_a_successor_the_hot_rows_as_the_last_flush_has_changed_deleted_and_expired_them()
+ {
+    for seed in 0..20 {
+        let (world, rng) = (World::new(seed), &mut Rng::with_seed(seed));
+        let settings = Settings { retention_ms: 8, ..Settings::default() };
+        let (mut writer, mut model) = (world.node(&cold(), None).claim().await, BTreeMap::new());
+        for now in 1..20 {
+            let mut change = |number| (number, rng.bool().then(|| value(rng.u64(..))));
+            let numbers =
+                Vec::from_iter((0..200).filter(|number| (number + now) % (1 + number / 16) == 0));
+            let changes = Vec::from_iter(numbers.into_iter().map(&mut change));
+            model.extend(changes.iter().map(|(number, row)| (*number, (row.clone(), now))));
+            let updates = changes.into_iter().map(|(number, row)| (key(number).into(), row, now));
+            flush(&world, &writer, settings, updates.collect()).await;
+            let live = |number| {
+                let is_live = |(_, at): &&(_, u64)| at + settings.retention_ms > now;
+                model.get(&number).filter(is_live).and_then(|it| it.0.clone())
+            };
+            if now > 2 && now % 3 == 0 {
+                let successor = world.node(&cold(), None);
+                writer = successor.claim().await;
+                world.env.sleep(FLUSH_AGE / 5).await;
+                assert_eq!((successor.metric("hot_sets_loaded"), file_gets(&successor)), (1, 1));
+            }
+            for _ in 0..2 {
+                assert_eq!(
+                    read(&writer, 0..200).await,
+                    Vec::from_iter((0..200).map(live)),
+                    "{seed} {now}"
+                );
+            }
+            writer.view().unwrap().verify_cache().await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_were_overwritten_before_the_first_read_take_no_gets() {
+    let (world, hot) = (World::new(1), || (0..ROWS).step_by(200));
+    let node = world.node(&cold(), None);
+    let writer = node.claim().await;
+    put(&writer, 0..ROWS).await.unwrap();
+    for _ in 0..20 {
+        let updates = hot().map(|number| (key(number).into(), Some(value(number)), 0));
+        flush(&world, &writer, Settings::default(), updates.collect()).await;
+    }
+    assert_eq!(read(&writer, hot()).await, Vec::from_iter(hot().map(|it| Some(value(it)))));
+    assert_eq!(node.metric("miss_gets"), 0);
+    assert!(node.metric("row_hits") >= hot().count() as u64);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_do_the_newest_rows_of_prefixes_that_were_appended_to() {
+    let world = World::new(1);
+    let settings = Settings { prefix: Prefix::Bytes(8), ..Settings::default() };
+    let event = |card: u64, time: u64| ([key(card), key(time)].concat(), Some(value(time)), 0);
+    let old = world.node(&cold(), None).claim().await;
+    flush(&world, &old, settings, (0..ROWS).map(|card| event(card, 50 * (card % 2))).collect())
+        .await;
+    let node = world.node(&cold(), None);
+    let (writer, cards) = (node.claim().await, || (0..ROWS).step_by(201));
+    for time in 45..65 {
+        flush(
+            &world,
+            &writer,
+            settings,
+            cards().filter(|_| time != 50).map(|card| event(card, time)).collect(),
+        )
+        .await;
+    }
+    let view = writer.view().unwrap();
+    for card in cards() {
+        let page =
+            view.page(&KeyRange::prefix(&key(card)), Direction::Reverse, 10, usize::MAX).await;
+        let values = Row::all_of(&page.unwrap()).into_iter().map(|row| row.value);
+        assert!(values.eq((55..65).rev().map(value)));
+    }
+    assert_eq!((node.metric("miss_gets"), node.metric("row_hits")), (0, cards().count() as u64));
+    view.verify_cache().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_image_that_does_not_fit_evicts_nobody_and_is_loaded_once_it_does() {
+    const TASKS: u32 = 10;
+    let (world, hot) = (World::new(1), || (0..ROWS).step_by(16));
+    for task in 0..TASKS {
+        let node = world.node(&Config { memory_bytes: 1 << 30, ..cold() }, None);
+        put(&world.node(&cold(), None).tree_of(task).claim(&|| true).await.unwrap(), 0..ROWS)
+            .await
+            .unwrap();
+        let writer = node.tree_of(task).claim(&|| true).await.unwrap();
+        for _ in 0..3 {
+            read(&writer, hot()).await;
+        }
+        writer.save_hot_set().await;
+    }
+    let (node, mut writers) = (world.node(&cold(), None), Vec::new());
+    for task in 0..TASKS {
+        writers.push(node.tree_of(task).claim(&|| true).await.unwrap());
+        world.env.sleep(FLUSH_AGE).await;
+    }
+    let loaded = node.metric("hot_sets_loaded");
+    assert!((2..u64::from(TASKS)).contains(&loaded), "{loaded}");
+    for writer in writers.drain(..loaded as usize) {
+        read(&writer, hot()).await;
+    }
+    assert_eq!(node.metric("miss_gets"), 0);
+    world.settle().await;
+    read(&writers[0], hot().take(1)).await;
+    world.env.sleep(FLUSH_AGE).await;
+    assert_eq!(node.metric("hot_sets_loaded"), loaded + 1);
+}
