@@ -17,6 +17,7 @@ use tidemark_env::{Env, Instant};
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{PartitionId, Reason, TaskId};
 use tidemark_rpc::{CallError, Lane, Network, PackedRead, Peer, Peers, ReadCall, StoreHandle};
+use tokio::sync::watch;
 
 use super::failure_detector::FailureDetector;
 use super::liveness::Liveness;
@@ -34,6 +35,8 @@ pub(crate) struct Node {
     lapsed: AtomicBool,
     /// A request is out only to see whether it answers.
     probed: AtomicBool,
+    /// Held by the one standing watch that asks whether it is well.
+    pub(super) lookout: tokio::sync::Mutex<()>,
 }
 
 impl Node {
@@ -49,6 +52,8 @@ pub(crate) struct Nodes {
     seeds: Vec<String>,
     /// 0 until the first route has come.
     cluster: AtomicU64,
+    /// The highest version that a route of that cluster has had.
+    pub(super) newest_placement: watch::Sender<u64>,
     known: Mutex<Known>,
     pub(crate) requests: Metric,
 }
@@ -72,6 +77,7 @@ impl Nodes {
             detector: FailureDetector::default(),
             seeds,
             cluster: AtomicU64::new(0),
+            newest_placement: watch::Sender::default(),
             known: Mutex::default(),
             requests: Metric::default(),
         }
@@ -102,6 +108,7 @@ impl Nodes {
             reach: Reach::default(),
             lapsed: AtomicBool::new(false),
             probed: AtomicBool::new(false),
+            lookout: tokio::sync::Mutex::default(),
         });
         by_address.insert(address.into(), node.clone());
         node
@@ -207,6 +214,10 @@ impl Nodes {
         if changed.is_err_and(|own| ![own, 0].contains(&route.cluster)) {
             return Err(CallError::Unreachable(format!("{} is of another cluster", node.address)));
         }
+        self.newest_placement.send_if_modified(|newest| {
+            let is_news = route.version > *newest || changed.is_ok_and(|old| old != route.cluster);
+            is_news.then(|| *newest = route.version).is_some()
+        });
         let members = route.members.iter().take(MAX_MEMBERS);
         let members: Vec<_> = members.map(|address| self.node(address)).collect();
         let mut known = self.known.lock();

@@ -15,7 +15,7 @@ use tidemark_rpc::{CallError, Lane};
 use super::nodes::{Node, Nodes};
 use super::wait_clock::WaitClock;
 use super::{AdaptiveTimeout, ReadReporter, ReadTimes, Side};
-use crate::constants::{READ_ATTEMPT_TIMEOUT, RELOCATE_AFTER, RETRIES};
+use crate::constants::{READ_ATTEMPT_TIMEOUT, RELOCATE_AFTER, RETRIES, WATCH_WAIT};
 use crate::error::{is_final, reason};
 
 #[derive(Default)]
@@ -56,6 +56,14 @@ pub(crate) struct Router {
     route: Mutex<Arc<Route>>,
     locating: SingleFlight<Result<(), CallError>>,
     next_background_refresh: Mutex<Instant>,
+}
+
+/// How long a primary may keep the request before it answers.
+pub(crate) fn expected_wait(body: &request::Body) -> Duration {
+    match body {
+        request::Body::Watch(watch) => Duration::from_millis(watch.wait_ms.into()),
+        _ => Duration::ZERO,
+    }
 }
 
 impl Router {
@@ -108,7 +116,7 @@ impl Router {
     }
 
     /// The search runs apart from its callers, since the first may not be polled while others wait.
-    async fn refresh(self: &Arc<Self>) -> Result<(), CallError> {
+    pub(super) async fn refresh(self: &Arc<Self>) -> Result<(), CallError> {
         let router = self.clone();
         let locate = async move {
             let primary = router.route().primary.clone();
@@ -130,11 +138,15 @@ impl Router {
 
     /// A node has answered under placement `version`.
     pub(crate) fn note_version(self: &Arc<Self>, version: u64) {
-        let is_stale =
-            |known: &Route| known.cluster != self.nodes.cluster() || known.version < version;
-        if is_stale(&self.route.lock()) {
+        if self.is_behind(version) {
             self.refresh_in_background();
         }
+    }
+
+    /// Whether the task's route is from before that placement of the client's cluster.
+    pub(super) fn is_behind(&self, version: u64) -> bool {
+        let known = self.route.lock();
+        known.cluster != self.nodes.cluster() || known.version < version
     }
 
     /// Completes once the task's primary is no longer `primary`, looking from `quiet` on.
@@ -181,8 +193,8 @@ impl Router {
         }
     }
 
-    /// Sends one request to `primary`, once. Gives up after `limit`, or sooner if the task moves or the
-    /// way to it changes.
+    /// Sends one request to `primary`, once. Gives up `limit` after the answer was due, or sooner if the
+    /// task moves or the way to it changes.
     pub(crate) async fn call(
         self: &Arc<Self>,
         primary: &Arc<Node>,
@@ -190,11 +202,8 @@ impl Router {
         body: request::Body,
         limit: Duration,
     ) -> Result<reply::Body, CallError> {
-        let expected_wait = match &body {
-            request::Body::Watch(watch) => Duration::from_millis(watch.wait_ms.into()),
-            _ => Duration::ZERO,
-        };
-        let (quiet, relay) = (expected_wait + RELOCATE_AFTER, self.relay_to(primary));
+        let expected_wait = expected_wait(&body);
+        let (limit, relay) = (expected_wait + limit, self.relay_to(primary));
         let send = async {
             let Some(standby) = &relay else {
                 return self.nodes.call(primary, lane, body, limit).await;
@@ -210,11 +219,17 @@ impl Router {
                 }
             }
         };
-        let give_up = async {
-            self.env().sleep(quiet).await;
+        let in_doubt = || async {
             let (moved, rerouted) =
                 (self.moved(Some(primary), Duration::ZERO), self.rerouted(primary, relay.as_ref()));
             select(Box::pin(moved), Box::pin(rerouted)).await;
+        };
+        let give_up = async {
+            if expected_wait > WATCH_WAIT {
+                return Box::pin(self.look_out(primary, in_doubt())).await;
+            }
+            self.env().sleep(expected_wait + RELOCATE_AFTER).await;
+            in_doubt().await;
         };
         tokio::select! {
             biased;

@@ -9,6 +9,7 @@ mod log;
 mod nodes;
 mod read_all;
 mod read_reports;
+mod standing_watches;
 mod waits;
 
 use std::sync::Arc;

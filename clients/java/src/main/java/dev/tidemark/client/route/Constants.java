@@ -13,6 +13,9 @@ public final class Constants {
   /** While a primary leaves a request unanswered, the route is refreshed this often. */
   static final long REFRESH_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
+  /** A node at which requests stand for longer than this is asked as often whether it is well. */
+  static final long LOOKOUT_EVERY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   /** A primary that has not answered a {@code Locate} by then is asked through its standby too. */
   static final long RELAY_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
 

@@ -51,6 +51,7 @@ public final class NodeDirectory {
   final Clock clock;
   final Ticker ticker;
   final Relays relays;
+  final Lookouts lookouts;
 
   private final ClientConfig config;
   private final CredentialsLoader credentials;
@@ -77,6 +78,7 @@ public final class NodeDirectory {
     this.clock = clock;
     ticker = new Ticker(clock, config.hedgeAfter());
     relays = new Relays(clock);
+    lookouts = new Lookouts(this, clock);
     this.config = config;
     credentials = new CredentialsLoader(config.credentials());
   }
@@ -163,6 +165,7 @@ public final class NodeDirectory {
       throw new CompletionException(new CallError(node.address + " is of another cluster"));
     }
     hasHadAnswer = true;
+    lookouts.notePlacement(cluster(), route.getVersion());
     node.lapsed = route.getLapsed();
     noteAnswer();
     if (route.getMembersCount() > 0) {

@@ -1,6 +1,7 @@
 package dev.tidemark.client.route;
 
 import static dev.tidemark.client.route.Constants.LOCATE_TIMEOUT_NANOS;
+import static dev.tidemark.client.route.Constants.LOOKOUT_EVERY_NANOS;
 import static dev.tidemark.client.route.Constants.PROBE_PAUSE_NANOS;
 import static dev.tidemark.client.route.Constants.READ_ATTEMPT_NANOS;
 import static dev.tidemark.client.route.Constants.REFRESH_EVERY_NANOS;
@@ -124,11 +125,23 @@ public final class Router {
   public CompletableFuture<Void> noteVersion(long version) {
     nodes.noteAnswer();
     var known = route;
-    if (known.primary == null || (known.cluster == nodes.cluster() && version <= known.version)) {
+    if (known.primary == null || !isBehind(version)) {
       return CompletableFuture.completedFuture(null);
     }
     var told = nodes.ask(known.primary, relayTo(known.primary), task);
     return told.thenAccept(this::learn).exceptionally(thrown -> null);
+  }
+
+  /** Whether the task's route is from before that placement of the client's cluster. */
+  boolean isBehind(long version) {
+    var known = route;
+    return known.cluster != nodes.cluster() || known.version < version;
+  }
+
+  /** Whether requests for the primary go through the standby. */
+  public boolean isRelayed() {
+    var primary = route.primary;
+    return primary != null && relayTo(primary) != null;
   }
 
   /** Sends {@code node} a liveness probe, which it answers from memory, unless one is in flight. */
@@ -236,7 +249,11 @@ public final class Router {
     var relay = relayTo(primary);
     var reply = Relays.call(primary, relay, lane, request, limitNanos);
     Futures.cancelWith(result, reply);
-    cancelOnReroute(result, primary, relay, dueNanos + REFRESH_EVERY_NANOS);
+    if (dueNanos > LOOKOUT_EVERY_NANOS && request.hasWatch()) {
+      nodes.lookouts.add(this, primary, result);
+    } else {
+      cancelOnReroute(result, primary, relay, dueNanos + REFRESH_EVERY_NANOS);
+    }
     reply.whenComplete(
         (body, thrown) -> {
           if (thrown == null) {
@@ -265,8 +282,7 @@ public final class Router {
     }
   }
 
-  private void cancelOnReroute(
-      CompletableFuture<?> call, Node primary, Node relay, long quietNanos) {
+  void cancelOnReroute(CompletableFuture<?> call, Node primary, Node relay, long quietNanos) {
     clock.unlessDone(
         call,
         quietNanos,

@@ -22,6 +22,9 @@ public final class Constants {
   /** How long the primary may keep a {@code Watch} open. */
   static final int WATCH_WAIT_MS = 3000;
 
+  /** The same, for an owner that waits for nothing. A lookout asks the primary in its place. */
+  static final int STANDING_WATCH_WAIT_MS = 30_000;
+
   /** And a {@code WatchReaders}. */
   static final int READERS_WAIT_MS = 30_000;
 

@@ -3,6 +3,7 @@ package dev.tidemark.client.send;
 import static dev.tidemark.client.send.Constants.BUSY_PAUSE_MS;
 import static dev.tidemark.client.send.Constants.CATCH_UP_PAUSE_MS;
 import static dev.tidemark.client.send.Constants.SEND_TIMEOUT_NANOS;
+import static dev.tidemark.client.send.Constants.STANDING_WATCH_WAIT_MS;
 import static dev.tidemark.client.send.Constants.WATCH_AFTER_NANOS;
 import static dev.tidemark.client.send.Constants.WATCH_WAIT_MS;
 
@@ -205,18 +206,21 @@ public final class SegmentSender {
 
   /** Long-polls the primary, until there is something to send or the task has moved. */
   private void watch(Watch.Builder watch) {
-    watch.setPartition(owner.id).setEpoch(owner.epoch).setWaitMs(WATCH_WAIT_MS);
+    watch.setPartition(owner.id).setEpoch(owner.epoch);
     backlog(watch.getApplied()).ifPresent(watch::setBacklog);
-    long began = clock.nanos();
-    long dueNanos = TimeUnit.MILLISECONDS.toNanos(WATCH_WAIT_MS);
-    var call = router.call(Request.newBuilder().setWatch(watch), timeout.nanos(), dueNanos);
+    boolean isAwaited = watch.getFlush() || watch.hasLastSnapshot() || watch.hasBacklog();
+    watch.setWaitMs(isAwaited || router.isRelayed() ? WATCH_WAIT_MS : STANDING_WATCH_WAIT_MS);
+    long dueNanos = TimeUnit.MILLISECONDS.toNanos(watch.getWaitMs());
+    long dueAt = clock.nanos() + dueNanos;
+    var request = Request.newBuilder().setWatch(watch);
+    var call = router.call(request, dueNanos + timeout.nanos(), dueNanos);
     after(
         CompletableFuture.anyOf(call, work),
         () -> {
           if (call.cancel(false)) {
             step();
           } else {
-            timeout.note(clock.nanos() - began, !call.isCompletedExceptionally());
+            timeout.note(Math.max(0, clock.nanos() - dueAt), !call.isCompletedExceptionally());
             afterReply(call, this::progress);
           }
         });

@@ -1,0 +1,58 @@
+//! Finds out when a task has moved while its watch stands, at one request for each node and not for each watch.
+//!
+//! A primary answers a watch when it has news, but one that is frozen or has lost its lease may never do so. So
+//! of the watches that stand at a node, one is its lookout and asks whether it is well. All the others
+//! wait for the client to hear of a newer placement. See journal/standing-watches.md.
+
+use std::sync::Arc;
+
+use super::{Node, Router};
+use crate::constants::{RELOCATE_AFTER, WATCH_WAIT};
+
+impl Router {
+    /// Completes once the task has left `primary`, or if that is in doubt and this is its lookout, once
+    /// `in_doubt` has.
+    pub(super) async fn look_out(
+        self: &Arc<Self>,
+        primary: &Arc<Node>,
+        in_doubt: impl Future<Output = ()>,
+    ) {
+        let as_lookout = async {
+            let _turn = primary.lookout.lock().await;
+            Box::pin(self.until_unwell(primary)).await;
+            in_doubt.await;
+        };
+        tokio::select! {
+            biased;
+            () = self.placed_elsewhere(primary) => {}
+            () = as_lookout => {}
+        }
+    }
+
+    async fn until_unwell(&self, primary: &Node) {
+        loop {
+            self.env().sleep(WATCH_WAIT).await;
+            let asking = self.env().timeout(RELOCATE_AFTER, self.nodes.ask(primary, &self.task));
+            if !matches!(asking.await, Ok(Ok(route)) if !route.lapsed) {
+                return;
+            }
+        }
+    }
+
+    async fn placed_elsewhere(self: &Arc<Self>, primary: &Arc<Node>) {
+        let mut newest = self.nodes.newest_placement.subscribe();
+        loop {
+            let version = *newest.borrow_and_update();
+            if self.is_behind(version) {
+                _ = Box::pin(self.refresh()).await;
+            }
+            if !self.route().is_primary(primary) {
+                return;
+            } else if self.is_behind(version) {
+                self.env().sleep(self.env().jitter(RELOCATE_AFTER)).await;
+            } else {
+                _ = newest.changed().await;
+            }
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Many owners with a tail and nothing to send cost a node few requests, and still follow a takeover.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_client::{StoreSpec, Task, TaskId};
+use tidemark_protocol::wire::{self, reply, request::Body};
+
+use crate::log::Log;
+use crate::nodes::{Cue, FIRST, Rows, SECOND};
+use crate::{World, save};
+
+const TASKS: u32 = 50;
+
+/// Each has a commit that is applied and not durable, and a watch that the node does not answer.
+async fn watching() -> (World, Vec<Task>) {
+    let (world, mut tasks) = (World::new(|_| {}), Vec::new());
+    world.nodes.script(|_, body| if is_watch(body) { Cue::Ignore } else { Cue::Serve });
+    for index in 0..TASKS {
+        world.nodes.state.lock().applied = Rows::default();
+        let (id, log) = (TaskId::new("job", index).unwrap(), Log::new(world.env.clone()));
+        let stores = [StoreSpec::new("store")];
+        save(
+            tasks.push_mut(world.client.open(id, Arc::new(log), &stores).await.unwrap()),
+            "k",
+            "v",
+        )
+        .await;
+        world.env.sleep(Duration::from_millis(10)).await;
+    }
+    world.env.sleep(Duration::from_secs(1)).await;
+    assert_eq!(watchers_at(&world, FIRST), TASKS as usize);
+    world.nodes.state.lock().requests.clear();
+    (world, tasks)
+}
+
+fn is_watch(body: &Body) -> bool {
+    matches!(body, Body::Watch(_) | Body::WatchReaders(_))
+}
+
+fn watchers_at(world: &World, node: &str) -> usize {
+    let requests = &world.nodes.state.lock().requests;
+    let tasks = requests.iter().filter_map(|(to, body)| match body {
+        Body::Watch(watch) if to == node => Some(watch.partition.as_ref()?.task),
+        _ => None,
+    });
+    BTreeSet::from_iter(tasks).len()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_is_asked_once_in_three_seconds_however_many_watches_stand_there() {
+    let (world, _tasks) = watching().await;
+    world.env.sleep(Duration::from_secs(24)).await;
+    assert_eq!(world.nodes.state.lock().requests.len(), 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn all_follow_a_takeover_from_a_primary_that_is_frozen_or_has_lost_its_lease() {
+    for is_frozen in [true, false] {
+        let (world, mut tasks) = watching().await;
+        let route = wire::Route { primary: FIRST.into(), version: 1, ..Default::default() };
+        world.nodes.script(move |node, body| match body {
+            Body::Locate(_) if node == SECOND => Cue::Serve,
+            Body::Locate(_) if !is_frozen => {
+                Cue::Reply(reply::Body::Route(wire::Route { lapsed: true, ..route.clone() }))
+            }
+            _ => Cue::Ignore,
+        });
+        // The first is the lookout, and another must take its place.
+        tasks.remove(0);
+        world.env.sleep(Duration::from_secs(5)).await;
+        world.nodes.take_over();
+        world.env.sleep(Duration::from_secs(1)).await;
+        assert_eq!(watchers_at(&world, SECOND), tasks.len(), "frozen: {is_frozen}");
+    }
+}
