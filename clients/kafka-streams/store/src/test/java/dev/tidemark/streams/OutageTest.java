@@ -354,12 +354,7 @@ class OutageTest {
         };
     send(0, 1);
     try (var instance = start()) {
-      instance.await(
-          "a task on each thread",
-          () ->
-              instance.streams.state() == State.RUNNING
-                  && instance.streams.metadataForLocalThreads().stream()
-                      .allMatch(it -> it.activeTasks().size() == 1));
+      awaitATaskOnEachThread(instance);
       awaitOutput(instance);
       // A task may have moved to the second thread.
       int starts = threads == 1 ? 1 : hooks.starts.get();
@@ -377,11 +372,7 @@ class OutageTest {
       instance.await("a poll with full tails", () -> instance.total("blocked-ms-total") > 0);
       areFull.complete(null);
       instance.await("exhaustion", () -> threads == 1 || memory.join().isExhausted());
-      // These rise only in a poll.
-      var blockedMs =
-          instance.streams.metrics().values().stream()
-              .filter(it -> it.metricName().name().equals("blocked-ms-total"))
-              .collect(Collectors.toMap(it -> it, OutageTest::value));
+      var blockedMs = blockedMs(instance);
       assertEquals(threads, blockedMs.size());
       blockedMs.forEach(
           (metric, ms) ->
@@ -397,6 +388,62 @@ class OutageTest {
       awaitOutput(instance);
       assertEquals(starts, hooks.starts.get());
     }
+  }
+
+  /** Expected to fail: see docs/known-issues.md. It waits within its write. */
+  @Test
+  void aThreadPollsOnIfAnotherExhaustsTheMemoryWhileItsPunctuatorRuns() {
+    int memoryBytes = 1 << 19;
+    createTopics(2);
+    settings.put("num.stream.threads", 2);
+    settings.put(TidemarkConfig.MEMORY_BYTES, memoryBytes);
+    settings.put(TidemarkConfig.TAIL_FILE_BYTES, 0);
+    var memory = memory();
+    var firstWriter = new CompletableFuture<Thread>();
+    var isDue = new AtomicBoolean();
+    var isExhausted = new CompletableFuture<Void>();
+    hooks.process =
+        hooks.process.andThen((store, record) -> firstWriter.complete(Thread.currentThread()));
+    hooks.punctuate =
+        store -> {
+          if (Thread.currentThread() == firstWriter.getNow(null) && isDue.getAndSet(false)) {
+            isExhausted.orTimeout(DevCluster.LIMIT.toSeconds(), TimeUnit.SECONDS).join();
+            store.put("p", new byte[1]);
+          }
+        };
+    try (var instance = start()) {
+      awaitATaskOnEachThread(instance);
+      send(0, memoryBytes / 16);
+      awaitOutput(instance);
+      dev.signalStorage("STOP");
+      isDue.set(true);
+      instance.await("the punctuator", () -> !isDue.get());
+      send(1, memoryBytes * 7 / 8);
+      instance.await("exhaustion", memory.join()::isExhausted);
+      isExhausted.complete(null);
+      instance.await("the outage", () -> instance.total("blocked-ms-total") > 2 * OUTAGE_MS);
+      long polling = blockedMs(instance).values().stream().filter(ms -> ms > 0).count();
+      dev.signalStorage("CONT");
+      awaitOutput(instance);
+      var failure = assertThrows(AssertionError.class, () -> assertEquals(2, polling));
+      UnsupportedSettingsTest.assertSays("but was: <1>", failure);
+    }
+  }
+
+  private static void awaitATaskOnEachThread(Instance instance) {
+    instance.await(
+        "a task on each thread",
+        () ->
+            instance.streams.state() == State.RUNNING
+                && instance.streams.metadataForLocalThreads().stream()
+                    .allMatch(it -> it.activeTasks().size() == 1));
+  }
+
+  /** Of each thread. These rise only in a poll. */
+  private static Map<Metric, Long> blockedMs(Instance instance) {
+    return instance.streams.metrics().values().stream()
+        .filter(it -> it.metricName().name().equals("blocked-ms-total"))
+        .collect(Collectors.toMap(it -> it, OutageTest::value));
   }
 
   /** A commit releases a held task. If each record had one, the thread would never poll. */
