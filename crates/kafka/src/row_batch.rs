@@ -14,6 +14,8 @@ use crate::librdkafka_ffi::Polled;
 
 /// librdkafka replaces a time of 0 with the present. So such a row is written with 1 ms, and this header.
 const TIME_ZERO: &CStr = c"tidemark-clone-time";
+/// Without this header, Streams would read a value of `suppress()` in an earlier format.
+const BUFFER_VERSION: (&CStr, &[u8]) = (c"v", &[3]);
 
 /// The time of a record in a Kafka Streams changelog.
 pub(crate) fn time_of(record: &Polled<'_>) -> i64 {
@@ -21,6 +23,11 @@ pub(crate) fn time_of(record: &Polled<'_>) -> i64 {
         1 if record.header(TIME_ZERO).is_some() => 0,
         time => time,
     }
+}
+
+/// Whether it has the format in which `suppress()` has logged its values since Kafka 2.6.
+pub(crate) fn is_of_buffer(record: &Polled<'_>) -> bool {
+    record.header(BUFFER_VERSION.0) == Some(BUFFER_VERSION.1)
 }
 
 pub(crate) fn with_header<'a>(
@@ -59,7 +66,10 @@ impl RowBatch {
         producer.begin()?;
         self.rows.iter().try_fold(None, |_, row| {
             let (key, value, time) = format.record(&row.key, &row.value)?;
-            let record = blank().key(&key[..]).payload(value);
+            let mut record = blank().key(&key[..]).payload(value);
+            if format == StoreFormat::Buffer {
+                record = with_header(record, BUFFER_VERSION.0, BUFFER_VERSION.1);
+            }
             Ok(Some(producer.send(match time {
                 0 => with_header(record, TIME_ZERO, b"0").timestamp(1),
                 time => record.timestamp(time),

@@ -22,6 +22,8 @@ pub enum StoreFormat {
     Window,
     /// A session store of Kafka Streams.
     Session,
+    /// The buffer of a `suppress()` of Kafka Streams.
+    Buffer,
 }
 
 /// Room for a row's key and value.
@@ -32,7 +34,8 @@ pub(crate) struct Scratch {
 }
 
 impl StoreFormat {
-    pub(crate) const ALL: [Self; 4] = [Self::Plain, Self::KeyValue, Self::Window, Self::Session];
+    pub(crate) const ALL: [Self; 5] =
+        [Self::Plain, Self::KeyValue, Self::Window, Self::Session, Self::Buffer];
 
     /// The name in Tidemark of the store that has this name in the job. No two stores share one.
     pub(crate) fn store_name(self, name: &str) -> String {
@@ -45,6 +48,7 @@ impl StoreFormat {
             Self::KeyValue => Some(StreamsStore::KeyValue),
             Self::Window => Some(StreamsStore::Window),
             Self::Session => Some(StreamsStore::Session),
+            Self::Buffer => Some(StreamsStore::Buffer),
         }
     }
 
@@ -56,7 +60,8 @@ impl StoreFormat {
 
     /// The same for a store whose format is not known. That is the name which its topic has.
     pub fn name_in_any_job(store: &Name) -> &str {
-        let (store, formats) = (store.as_str(), [Self::Window, Self::Session, Self::KeyValue]);
+        let (store, formats) =
+            (store.as_str(), [Self::Window, Self::Session, Self::Buffer, Self::KeyValue]);
         formats.into_iter().find_map(|format| format.name_in_job(store)).unwrap_or(store)
     }
 
@@ -95,6 +100,10 @@ impl StoreFormat {
         self.streams().map_or(0, StreamsStore::key_suffix_bytes)
     }
 
+    fn escapes_keys(self) -> bool {
+        !matches!(self, Self::Plain | Self::KeyValue)
+    }
+
     /// The time in a record's or a row's key, if it has one.
     fn time(self, key: &[u8]) -> Option<i64> {
         let suffix = &key[key.len().checked_sub(self.key_suffix_bytes())?..];
@@ -104,7 +113,7 @@ impl StoreFormat {
     /// Reads the timestamp from a row's key, if this format has it there.
     pub(crate) fn key_time(self) -> Option<KeyTime> {
         match self {
-            Self::Plain | Self::KeyValue => None,
+            Self::Plain | Self::KeyValue | Self::Buffer => None,
             Self::Window => Some(|key| timestamp(Self::Window.time(key).unwrap_or(0))),
             Self::Session => Some(|key| timestamp(Self::Session.time(key).unwrap_or(0))),
         }
@@ -112,7 +121,7 @@ impl StoreFormat {
 
     /// The keys of the rows that records stand for. The Java client's index by time lies below the escaped ones.
     pub(crate) fn logged_keys(self) -> tidemark_protocol::KeyRange {
-        let start: &[u8] = if self.key_suffix_bytes() == 0 { &[] } else { &[0x00, 0x01] };
+        let start: &[u8] = if self.escapes_keys() { &[0x00, 0x01] } else { &[] };
         tidemark_protocol::KeyRange { start: start.into(), end: None }
     }
 
@@ -138,12 +147,14 @@ impl StoreFormat {
         scratch.value.extend(time.to_be_bytes());
         scratch.value.extend(value.unwrap_or_default());
         let value = value.map(|_| &scratch.value[..]);
-        if self.key_suffix_bytes() == 0 {
+        if !self.escapes_keys() {
             return Ok(Record { key, value, timestamp: timestamp(time) });
         }
-        time = self
-            .time(key)
-            .ok_or_else(|| Invalid::new("a key is too short for its kind of store"))?;
+        if self != Self::Buffer {
+            time = self
+                .time(key)
+                .ok_or_else(|| Invalid::new("a key is too short for its kind of store"))?;
+        }
         let (own, suffix) = key.split_at(key.len() - self.key_suffix_bytes());
         scratch.key.clear();
         StreamsStore::put_prefix(own, &mut scratch.key);
@@ -160,7 +171,7 @@ impl StoreFormat {
         let foreign = || Invalid::new("a row is not one of Kafka Streams");
         let (time, value) = value.split_first_chunk().ok_or_else(foreign)?;
         let time = i64::from_be_bytes(*time);
-        if self.key_suffix_bytes() == 0 {
+        if !self.escapes_keys() {
             return Ok((key.to_vec(), value, time));
         }
         let own_bytes = key.len().checked_sub(self.key_suffix_bytes()).ok_or_else(foreign)?;
@@ -179,6 +190,7 @@ impl fmt::Display for StoreFormat {
             Self::KeyValue => "key-value",
             Self::Window => "window",
             Self::Session => "session",
+            Self::Buffer => "buffer",
         })
     }
 }
@@ -222,6 +234,7 @@ mod tests {
             let format = match *format {
                 "key-value" => StoreFormat::KeyValue,
                 "window" => StoreFormat::Window,
+                "buffer" => StoreFormat::Buffer,
                 _ => StoreFormat::Session,
             };
             let (key, value, mut scratch) = (bytes(key).unwrap(), bytes(value), Scratch::default());

@@ -15,6 +15,8 @@ pub enum StreamsStore {
     Window,
     /// A row for each key and session.
     Session,
+    /// A row for each key that `suppress()` holds back.
+    Buffer,
 }
 
 /// A row as its job sees it. Times are milliseconds since 1970.
@@ -34,7 +36,7 @@ pub struct JobRow {
 
 impl StreamsStore {
     /// Every kind.
-    pub const ALL: [Self; 3] = [Self::KeyValue, Self::Window, Self::Session];
+    pub const ALL: [Self; 4] = [Self::KeyValue, Self::Window, Self::Session, Self::Buffer];
 
     /// The name in Tidemark of the store that has this name in the job. No two stores share one.
     pub fn store_name(self, name: &str) -> String {
@@ -44,6 +46,7 @@ impl StreamsStore {
             Self::KeyValue => ".kv",
             Self::Window => ".window",
             Self::Session => ".session",
+            Self::Buffer => ".suppress-buffer",
         };
         format!("{name}{ending}")
     }
@@ -53,6 +56,7 @@ impl StreamsStore {
         match store.rsplit_once('.') {
             Some((_, "window")) => Self::Window,
             Some((_, "session")) => Self::Session,
+            Some((_, "suppress-buffer")) => Self::Buffer,
             _ => Self::KeyValue,
         }
     }
@@ -60,7 +64,7 @@ impl StreamsStore {
     /// The length of the numbers with which a key ends.
     pub const fn key_suffix_bytes(self) -> usize {
         match self {
-            Self::KeyValue => 0,
+            Self::KeyValue | Self::Buffer => 0,
             Self::Window => TIME_BYTES + 4,
             Self::Session => 2 * TIME_BYTES,
         }
@@ -86,6 +90,7 @@ impl StreamsStore {
         let time = |bytes: &[u8]| bytes.first_chunk().copied().map(i64::from_be_bytes);
         let (key, start_ms, end_ms) = match self {
             Self::KeyValue => (key.into(), None, None),
+            Self::Buffer => (unescaped(key)?, None, None),
             Self::Window => (unescaped(key)?, time(suffix), None),
             Self::Session => (unescaped(key)?, time(&suffix[TIME_BYTES..]), time(suffix)),
         };
@@ -125,7 +130,10 @@ mod tests {
             lines.filter(|it| !["#", "none", "invalid"].iter().any(|word| it.contains(word)));
         assert!(puts.clone().count() >= 12);
         for words in puts.map(|line| Vec::from_iter(line.split(' '))) {
-            let kind = StreamsStore::of_store(&format!("a.{}", words[0]));
+            let kind = StreamsStore::of_store(&format!(
+                "a.{}",
+                words[0].replace("buffer", "suppress-buffer")
+            ));
             let row = kind.job_row(&bytes(words[5]), &bytes(words[6])).unwrap();
             let times = row.end_ms.into_iter().chain(row.start_ms).flat_map(i64::to_be_bytes);
             let mut logged_key = bytes(words[1]);

@@ -21,6 +21,8 @@ pub enum Layout {
     Window,
     /// That kind of store of Kafka Streams
     Session,
+    /// The buffer of a `suppress()` of Kafka Streams
+    Buffer,
 }
 
 impl Layout {
@@ -30,13 +32,14 @@ impl Layout {
             Self::KeyValue => Some(StreamsStore::KeyValue),
             Self::Window => Some(StreamsStore::Window),
             Self::Session => Some(StreamsStore::Session),
+            Self::Buffer => Some(StreamsStore::Buffer),
         }
     }
 
     /// That of the store with this name in Tidemark. `None` if it is plain or key-value.
     pub fn of_store(store: &str) -> Option<Self> {
         let kind = Some(StreamsStore::of_store(store));
-        [Self::Window, Self::Session].into_iter().find(|it| it.streams() == kind)
+        [Self::Window, Self::Session, Self::Buffer].into_iter().find(|it| it.streams() == kind)
     }
 
     /// For a store whose manifests do not name its client. Streams' values begin with a timestamp, but so may any.

@@ -17,6 +17,7 @@ import org.apache.kafka.streams.kstream.KTable;
 import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.kstream.Merger;
 import org.apache.kafka.streams.kstream.SessionWindows;
+import org.apache.kafka.streams.kstream.Suppressed;
 import org.apache.kafka.streams.kstream.TimeWindows;
 import org.apache.kafka.streams.kstream.Windowed;
 import org.apache.kafka.streams.processor.StateStore;
@@ -29,7 +30,7 @@ import org.apache.kafka.streams.state.WindowBytesStoreSupplier;
 
 /**
  * The job of {@link OutputAudit}. It has plain suppliers in the DSL, rows that are deleted, windows
- * and sessions that are emitted on close, and operators behind those.
+ * and sessions that are emitted on close or suppressed, and operators behind those.
  *
  * <p>The record cache decides which updates of a table are written. So an output's key says whether
  * {@link #EVERY} value of it follows from the input, or only the {@link #LAST}.
@@ -127,6 +128,14 @@ final class BasketTopology {
             .emitStrategy(EmitStrategy.onWindowClose())
             .aggregate(() -> PaymentTotals.EMPTY, ADD, totals("closed-minutes", UNTIL_EMITTED)));
     number(
+        "suppressed-minute",
+        byCard
+            .windowedBy(minutes)
+            .aggregate(() -> PaymentTotals.EMPTY, ADD, totals("held-minutes", UNTIL_EMITTED))
+            .suppress(
+                Suppressed.untilWindowCloses(Suppressed.BufferConfig.unbounded())
+                    .withName("open-minutes")));
+    number(
         "closed-spree",
         byCard
             .windowedBy(sprees)
@@ -166,6 +175,7 @@ final class BasketTopology {
   private static <S extends StateStore> Materialized<String, PaymentTotals, S> totals(
       String name, Duration retention) {
     return Materialized.<String, PaymentTotals, S>as(name)
+        .withKeySerde(Serdes.String())
         .withValueSerde(PaymentTotals.SERDE)
         .withRetention(retention);
   }

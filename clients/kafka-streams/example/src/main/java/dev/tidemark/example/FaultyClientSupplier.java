@@ -10,10 +10,11 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
 
-/** For tests and benchmarks: injects commit failures, and logs the first task assignment. */
+/** For tests and benchmarks: injects commit failures, and logs task assignments. */
 public final class FaultyClientSupplier extends DefaultKafkaClientSupplier {
   static final String ASSIGNED = "assigned at ";
 
+  static final String GAINED = "gained tasks at ";
   static volatile boolean isRebalanceDue;
 
   @Override
@@ -35,6 +36,7 @@ public final class FaultyClientSupplier extends DefaultKafkaClientSupplier {
     private static final Duration REBALANCE_POLL = Duration.ofMillis(10);
 
     private boolean hasTasks;
+    private int partitions;
 
     AssignmentLogger(Map<String, Object> config) {
       super(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
@@ -47,6 +49,11 @@ public final class FaultyClientSupplier extends DefaultKafkaClientSupplier {
       if (!hasTasks && !assignment().isEmpty()) {
         hasTasks = true;
         System.out.println(ASSIGNED + began);
+      }
+      int before = partitions;
+      partitions = assignment().size();
+      if (partitions > before) {
+        System.out.println(GAINED + began);
       }
       return records;
     }

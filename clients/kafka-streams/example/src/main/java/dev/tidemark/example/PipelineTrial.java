@@ -135,9 +135,16 @@ final class PipelineTrial implements AutoCloseable {
       }
     }
     var stall = watch.await(transactions);
+    long endMs = System.currentTimeMillis();
+    var gains = instances.get(0).said(FaultyClientSupplier.GAINED);
+    long gainedMs = Long.parseLong(gains.get(gains.size() - 1));
     System.out.printf(
-        "%s: every task commits again after %.1f s. It left the group after %.1f s, and its open transaction ended after %.1f s%n",
-        strike, stall.allCommit(), stall.memberGone(), stall.transactionEnded());
+        "%s: every task commits again after %.1f s, and %.1f s after their assignment. It left the group after %.1f s, and its open transaction ended after %.1f s%n",
+        strike,
+        stall.allCommit(),
+        strike == Strike.PAUSE ? Double.NaN : (endMs - gainedMs) / 1e3,
+        stall.memberGone(),
+        stall.transactionEnded());
   }
 
   /** Streams keeps it in a file of JSON. */

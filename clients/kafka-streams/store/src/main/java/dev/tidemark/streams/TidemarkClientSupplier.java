@@ -9,6 +9,7 @@ import dev.tidemark.streams.internals.JobTopology;
 import dev.tidemark.streams.internals.QueryViews;
 import dev.tidemark.streams.internals.SmallReads;
 import dev.tidemark.streams.internals.StreamsVersion;
+import dev.tidemark.streams.internals.Suppression;
 import dev.tidemark.streams.internals.TaskInternals;
 import dev.tidemark.streams.internals.TopologyInternals;
 import dev.tidemark.streams.migration.BuiltStores;
@@ -16,6 +17,7 @@ import dev.tidemark.streams.migration.CheckpointFiles;
 import dev.tidemark.streams.migration.StoreMoves;
 import dev.tidemark.streams.migration.UnloggedStores;
 import dev.tidemark.streams.rows.StoreSpec;
+import dev.tidemark.streams.stores.RemoteBuffer;
 import dev.tidemark.streams.thread.AdminWrapper;
 import dev.tidemark.streams.thread.ConsumerWrapper;
 import dev.tidemark.streams.thread.ProducerWrapper;
@@ -34,6 +36,7 @@ import org.apache.kafka.common.Configurable;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.streams.KafkaClientSupplier;
 import org.apache.kafka.streams.errors.StreamsException;
+import org.apache.kafka.streams.processor.internals.InternalTopologyBuilder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -146,9 +149,18 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
 
   private synchronized Set<Integer> unloggedSubtopologies(Map<String, Object> consumerConfig) {
     if (unloggedSubtopologies == null) {
+      replaceBuffers(TopologyInternals.ofConsumer(consumerConfig));
       unloggedSubtopologies = UnloggedStores.find(settings, consumerConfig, stores.keySet());
     }
     return unloggedSubtopologies;
+  }
+
+  /** Only a consumer's configuration leads to the topology, and no task has been built by then. */
+  private void replaceBuffers(InternalTopologyBuilder topology) {
+    if (topology != null && settings.keepsBuffers()) {
+      Suppression.replaceBuffers(topology, RemoteBuffer::inPlaceOf)
+          .forEach(name -> stores.put(name, RemoteBuffer.spec(name)));
+    }
   }
 
   /** The last client that Streams makes for a new thread. */

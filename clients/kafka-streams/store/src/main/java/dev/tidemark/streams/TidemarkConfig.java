@@ -255,11 +255,21 @@ public final class TidemarkConfig extends AbstractConfig {
         getLong(MAX_TIMESTAMP_AHEAD_MS),
         !originals().containsKey(MAX_TIMESTAMP_AHEAD_MS),
         getBoolean(PREFETCH),
+        keepsBuffers(),
         (Topology) originals().get(REHEARSED_TOPOLOGY),
         Path.of(streamsOrDefault(StreamsConfig.STATE_DIR_CONFIG), job),
         tailFileBytes(),
         wipesFolders(),
         getList(ALLOW_UNLOGGED_LOSS));
+  }
+
+  /** They go where the DSL's other stores do. */
+  private boolean keepsBuffers() {
+    var suppliers = originals().get(StreamsConfig.DSL_STORE_SUPPLIERS_CLASS_CONFIG);
+    var name = suppliers instanceof Class<?> type ? type.getName() : "" + suppliers;
+    var format = "" + originals().get(StreamsConfig.DSL_STORE_FORMAT_CONFIG);
+    return name.strip().equals(TidemarkDslStores.class.getName())
+        && !format.strip().equalsIgnoreCase(StreamsConfig.DSL_STORE_FORMAT_HEADERS);
   }
 
   /** Gives a store's keys for a record, by the job's {@link PrefetchKeys}. Null if it has none. */

@@ -89,7 +89,7 @@ final class DslJobs {
     parts.emit(kept(byWindow.emitStrategy(EmitStrategy.onWindowClose())));
   }
 
-  /** Its buffer is on the heap with either store, so the windows are short. */
+  /** On RocksDB its buffer is on the heap, so the windows are short. */
   static void suppress(Parts parts) {
     var windows = TimeWindows.ofSizeAndGrace(WINDOW.dividedBy(8), GRACE);
     parts.emit(

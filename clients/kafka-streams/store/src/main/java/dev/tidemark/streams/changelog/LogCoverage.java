@@ -170,7 +170,7 @@ public record LogCoverage(
   private boolean hasExpired(byte[] key, long streamTime, long emitsFrom) {
     long time = spec.layout().rowTimestamp(key, 0);
     long slackMs = spec.layout() == RowLayout.SESSION && time >= emitsFrom ? spec.segmentMs() : 0;
-    return spec.layout() != RowLayout.KEY_VALUE && streamTime - time - slackMs > spec.retentionMs();
+    return spec.layout().isTimed() && streamTime - time - slackMs > spec.retentionMs();
   }
 
   /** The earliest end of a session that may yet be emitted on close. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 
 /**
  * A changelog partition and its store, as one open has found them. The parts of a {@link
@@ -50,7 +51,7 @@ final class OwnedLog {
     layout = spec.layout();
     timestamped = spec.timestamped();
     this.transactional = transactional;
-    this.timeLimit = layout == RowLayout.KEY_VALUE ? FutureTimestampLimit.NONE : timeLimit;
+    this.timeLimit = layout.isTimed() ? timeLimit : FutureTimestampLimit.NONE;
   }
 
   /** The offset up to which the partition has its changelog. */
@@ -76,6 +77,16 @@ final class OwnedLog {
       from = batch.end();
     }
     return records;
+  }
+
+  /**
+   * Whether the store's last record is below {@code offset} of that {@code changelog}. It may have
+   * passed transaction markers and aborted records since.
+   */
+  boolean endsAt(Uuid changelog, long offset) {
+    long end = committed();
+    return changelog.equals(opened.id())
+        && (offset >= end || (offset >= opened.start() && emptyUntil(offset, end) >= end));
   }
 
   /** How far from {@code from} towards {@code until} the log has no committed record. */

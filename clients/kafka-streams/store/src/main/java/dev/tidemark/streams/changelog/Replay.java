@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Applies the committed records that a store lacks, from Streams' restore or a read of our own. */
@@ -32,6 +33,9 @@ public final class Replay {
   private final LogEnd logEnd;
   private final TimeIndex index;
 
+  /** May be null. */
+  private final BufferIndex buffer;
+
   /** The log has been read up to here, and has no committed record that the partition lacks. */
   private volatile long readUntil;
 
@@ -47,7 +51,8 @@ public final class Replay {
       HeldSegments held,
       DeleteRetention retention,
       LogEnd logEnd,
-      TimeIndex index) {
+      TimeIndex index,
+      BufferIndex buffer) {
     this.owned = owned;
     partition = owned.partition;
     this.zombies = zombies;
@@ -56,6 +61,7 @@ public final class Replay {
     this.retention = retention;
     this.logEnd = logEnd;
     this.index = index;
+    this.buffer = buffer;
   }
 
   /** Until the open has ended, no verifier releases held segments, and no key is logged again. */
@@ -173,6 +179,8 @@ public final class Replay {
   /** Returns false if it has stopped before a record that needs a search. */
   private boolean apply(Collection<ConsumerRecord<byte[], byte[]>> batch, boolean stamped) {
     synchronized (owned) {
+      var buffered = buffer == null ? null : readOnce(() -> buffer.replaying(batch));
+      int rows = 0;
       long start = owned.committed();
       long end = start;
       boolean isWhole = true;
@@ -204,6 +212,10 @@ public final class Replay {
               partition.applyCeiling(record.offset(), owned.layout.rowTimestamp(key, time));
           owned.timeLimit.checkLogged(partition, record.offset(), timestamp);
           checkSize(record.offset(), key, value);
+          if (buffered != null) {
+            buffered.add(record, value);
+          }
+          rows++;
           partition.put(key, value, timestamp);
           records.add(key, value, timestamp);
           index.add(records, key, value != null, timestamp);
@@ -214,6 +226,9 @@ public final class Replay {
       if (end > start) {
         retention.checkPace(start);
         index.seal(records, end);
+        if (buffer != null) {
+          buffer.seal(records, rows, end);
+        }
         partition.commit(end, false, records);
         repair.releaseIfRelogged();
         logEnd.noteActive();
@@ -222,13 +237,17 @@ public final class Replay {
     }
   }
 
+  private boolean hasRow(byte[] loggedKey) {
+    var key = owned.layout.rowKey(loggedKey);
+    return RecordPacker.fits(key) && readOnce(() -> partition.get(key)) != null;
+  }
+
   /**
    * A batch that is replayed in part cannot be tried again, so a failure is never to be retried.
    */
-  private boolean hasRow(byte[] loggedKey) {
+  private static <T> T readOnce(Supplier<T> read) {
     try {
-      var key = owned.layout.rowKey(loggedKey);
-      return RecordPacker.fits(key) && partition.get(key) != null;
+      return read.get();
     } catch (Failure failure) {
       throw failure.kind() == Kind.RETRY ? new Failure(Kind.REOPEN, failure.getMessage()) : failure;
     }

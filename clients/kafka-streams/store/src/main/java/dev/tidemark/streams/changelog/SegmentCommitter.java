@@ -37,6 +37,10 @@ public final class SegmentCommitter {
   private final HeldSegments held;
   private final LogEnd logEnd;
   private final TimeIndex index;
+
+  /** May be null. */
+  private final BufferIndex buffer;
+
   private final RecordPacker sent = new RecordPacker();
 
   private final AckedOffsets ackedOffsets = new AckedOffsets();
@@ -59,13 +63,19 @@ public final class SegmentCommitter {
   private long sendsFrom;
 
   SegmentCommitter(
-      OwnedLog owned, ZombieRecords zombies, HeldSegments held, LogEnd logEnd, TimeIndex index) {
+      OwnedLog owned,
+      ZombieRecords zombies,
+      HeldSegments held,
+      LogEnd logEnd,
+      TimeIndex index,
+      BufferIndex buffer) {
     this.owned = owned;
     partition = owned.partition;
     this.zombies = zombies;
     this.held = held;
     this.logEnd = logEnd;
     this.index = index;
+    this.buffer = buffer;
   }
 
   public void put(byte[] key, byte[] value, long timestamp) {
@@ -156,7 +166,7 @@ public final class SegmentCommitter {
     var value = RowLayout.stamp(record.timestamp(), record.value());
     // The delete of a window that only the zombie has reached must not expire ours.
     long timestamp = owned.layout.rowTimestamp(key, record.timestamp());
-    if (owned.layout != RowLayout.KEY_VALUE) {
+    if (owned.layout.isTimed()) {
       timestamp = Math.min(timestamp, partition.streamTime());
     }
     partition.put(key, value, timestamp);
@@ -230,7 +240,11 @@ public final class SegmentCommitter {
           logEnd.markerDue = false;
         }
         index.addEarlier(sent, sends);
-        index.seal(sent, known + (owned.transactional ? 1 : 0));
+        long next = known + (owned.transactional ? 1 : 0);
+        index.seal(sent, next);
+        if (buffer != null) {
+          buffer.seal(sent, sends, next);
+        }
         partition.commit(known, owned.transactional, sent);
       } catch (Failure failure) {
         partition.fail(failure);

@@ -6,6 +6,7 @@ import dev.tidemark.streams.changelog.Changelogs.Extent;
 import dev.tidemark.streams.fencing.ProducerIdentity;
 import dev.tidemark.streams.fencing.WriterHeader;
 import dev.tidemark.streams.fencing.ZombieRecords;
+import dev.tidemark.streams.rows.RowLayout;
 import dev.tidemark.streams.rows.StoreSpec;
 import java.util.HashMap;
 import java.util.Map;
@@ -28,6 +29,9 @@ public final class SegmentFeeder {
   public final Replay replay;
   public final ZombieRepair repair;
   public final TimeIndex index;
+
+  /** Null but for the buffer of a {@code suppress()}. */
+  public final BufferIndex buffer;
 
   /** Set as its task starts. */
   public volatile DroppedRows dropped = new DroppedRows(0, Set.of());
@@ -58,9 +62,10 @@ public final class SegmentFeeder {
     var logEnd = new LogEnd();
     retention = new DeleteRetention(owned, logEnd, checkpoint, onLogCompaction);
     index = new TimeIndex(owned, spec);
-    commits = new SegmentCommitter(owned, zombies, held, logEnd, index);
+    buffer = owned.layout == RowLayout.BUFFER ? new BufferIndex(owned) : null;
+    commits = new SegmentCommitter(owned, zombies, held, logEnd, index, buffer);
     repair = new ZombieRepair(owned, zombies, held, commits);
-    replay = new Replay(owned, zombies, repair, held, retention, logEnd, index);
+    replay = new Replay(owned, zombies, repair, held, retention, logEnd, index, buffer);
     gaps = new GapCheck(owned, zombies, held, logEnd, commits, repair, replay, retention);
   }
 

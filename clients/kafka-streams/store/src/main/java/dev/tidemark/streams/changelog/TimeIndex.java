@@ -93,7 +93,7 @@ public final class TimeIndex {
       start();
     }
     var coverage = stored == null ? null : Coverage.of(stored);
-    if (coverage != null && isUpToDate(coverage)) {
+    if (coverage != null && owned.endsAt(coverage.log, coverage.offset)) {
       completeFrom = Math.min(completeFrom, coverage.from);
       if (coverage.filledUntil != null && coverage.filledFrom < completeFrom) {
         backfill = new Backfill(coverage.filledFrom, coverage.filledUntil);
@@ -101,15 +101,6 @@ public final class TimeIndex {
     } else if (isKept && owned.committed() == 0) {
       completeFrom = 0;
     }
-  }
-
-  /** The store may have passed transaction markers and aborted records since, but no others. */
-  private boolean isUpToDate(Coverage coverage) {
-    long end = owned.committed();
-    return coverage.log.equals(owned.opened.id())
-        && (coverage.offset >= end
-            || (coverage.offset >= owned.opened.start()
-                && owned.emptyUntil(coverage.offset, end) >= end));
   }
 
   /** From now on each record gets an entry, under later owners too. */

@@ -9,6 +9,7 @@ import dev.tidemark.client.Failure.Kind;
 import dev.tidemark.client.Partition;
 import dev.tidemark.client.RecordPacker;
 import dev.tidemark.streams.fencing.ZombieRecords;
+import dev.tidemark.streams.internals.BufferValues;
 import dev.tidemark.streams.rows.RowLayout;
 import java.util.ArrayList;
 import java.util.List;
@@ -137,7 +138,8 @@ public final class ZombieRepair {
               owned.changelog.partition(),
               timestamp,
               key,
-              RowLayout.unstamp(row)));
+              RowLayout.unstamp(row),
+              owned.layout == RowLayout.BUFFER ? BufferValues.headers() : null));
       sizeBytes += key.length + (row == null ? 0 : row.length);
     }
     return records;

@@ -17,6 +17,7 @@ import org.apache.kafka.streams.Topology;
  * @param maxStall how long a stream thread can stand still, and keep its tasks and its transaction
  * @param guardsWindows the job has not set {@code maxTimestampAheadMs}, so a smaller lead is
  *     refused if it does harm
+ * @param keepsBuffers those of {@code suppress()} live in Tidemark
  * @param rehearsed null unless the job has opted in to rehearsals
  * @param stateFolder has a folder for each task
  * @param tailFileBytes how much of the tails may wait in a temporary file there
@@ -35,6 +36,7 @@ public record JobSettings(
     long maxTimestampAheadMs,
     boolean guardsWindows,
     boolean prefetches,
+    boolean keepsBuffers,
     Topology rehearsed,
     Path stateFolder,
     long tailFileBytes,

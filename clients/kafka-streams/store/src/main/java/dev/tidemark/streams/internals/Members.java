@@ -1,5 +1,6 @@
 package dev.tidemark.streams.internals;
 
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 
@@ -38,6 +39,24 @@ final class Members {
         return method(type.getSuperclass(), name, parameters);
       }
       throw unsupported(e);
+    }
+  }
+
+  static <T> Constructor<T> constructor(Class<T> type, Class<?>... parameters) {
+    try {
+      var constructor = type.getDeclaredConstructor(parameters);
+      constructor.setAccessible(true);
+      return constructor;
+    } catch (NoSuchMethodException e) {
+      throw unsupported(e);
+    }
+  }
+
+  static <T> T make(Constructor<T> constructor, Object... arguments) {
+    try {
+      return constructor.newInstance(arguments);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
     }
   }
 

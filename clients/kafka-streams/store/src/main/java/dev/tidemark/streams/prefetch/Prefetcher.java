@@ -234,8 +234,8 @@ public final class Prefetcher {
     for (var key : keys) {
       if (scans) {
         rows.addAll(feeder.partition.peek(Range.prefix(key), MAX_CHAINED_ROWS));
-      } else if (spec.layout() == RowLayout.KEY_VALUE) {
-        rows.add(feeder.partition.peek(key));
+      } else if (!spec.layout().isTimed()) {
+        rows.add(feeder.partition.peek(spec.layout().rowKey(key)));
       } else {
         var times = new Range(RowLayout.bound(key, prefetchedFrom), RowLayout.bound(key, -1));
         rows.addAll(feeder.partition.peek(times, MAX_CHAINED_ROWS));
@@ -327,7 +327,10 @@ public final class Prefetcher {
       keys.addAll(namedKeys(record));
     }
     keys.replaceAll(
-        key -> spec.layout() == RowLayout.KEY_VALUE ? key.clone() : RowLayout.bound(key, from));
+        key ->
+            spec.layout().isTimed()
+                ? RowLayout.bound(key, from)
+                : spec.layout().rowKey(key.clone()));
     if (scans) {
       feeder.partition.prefetchShared(keys);
     } else {

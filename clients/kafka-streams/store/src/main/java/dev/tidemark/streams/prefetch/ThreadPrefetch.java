@@ -5,6 +5,7 @@ import static dev.tidemark.streams.keyrules.Constants.SEARCH_STEPS_PER_POLL;
 
 import dev.tidemark.streams.keyrules.WorkBudget;
 import dev.tidemark.streams.rehearsal.Rehearsals;
+import dev.tidemark.streams.rows.RowLayout;
 import dev.tidemark.streams.thread.StoreOwnership;
 import dev.tidemark.streams.thread.ThreadListener;
 import java.util.List;
@@ -86,7 +87,9 @@ public final class ThreadPrefetch implements ThreadListener {
       store.scans.polled(records);
     }
     if (worker.settings().rehearsed() != null) {
-      rehearsals.polled(records, stores.stream().map(OfStore::ownership).toList());
+      // A copy's buffer is Streams' own, which the copy does not run.
+      var owned = stores.stream().map(OfStore::ownership);
+      rehearsals.polled(records, owned.filter(it -> it.spec.layout() != RowLayout.BUFFER).toList());
     }
   }
 

@@ -14,7 +14,9 @@ public enum RowLayout {
   /** The key, the window's start, and a sequence number. */
   WINDOW(".window", Long.BYTES + Integer.BYTES),
   /** The key, the session's end, and its start. */
-  SESSION(".session", 2 * Long.BYTES);
+  SESSION(".session", 2 * Long.BYTES),
+  /** That of {@code suppress()}. Its keys are escaped, to leave room for {@link BufferEntries}. */
+  BUFFER(".suppress-buffer", 0);
 
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
@@ -34,8 +36,9 @@ public enum RowLayout {
 
   /** The name in Tidemark of the store that has this name in the job. No two stores share one. */
   public String storeName(String name) {
-    boolean looksTimed = this == KEY_VALUE && name.matches(".*\\.(window|session)(\\.kv)*");
-    return name + (looksTimed ? ".kv" : ending);
+    boolean looksOther =
+        this == KEY_VALUE && name.matches(".*\\.(window|session|suppress-buffer)(\\.kv)*");
+    return name + (looksOther ? ".kv" : ending);
   }
 
   /** For {@code tidemark import --store}, which then need not guess the kind. */
@@ -62,8 +65,13 @@ public enum RowLayout {
     return key;
   }
 
+  /** Whether its keys end with a time, by which its rows expire. */
+  public boolean isTimed() {
+    return suffixBytes > 0;
+  }
+
   public long rowTimestamp(byte[] rowKey, long recordTimestamp) {
-    return Math.max(0, this == KEY_VALUE ? recordTimestamp : time(rowKey));
+    return Math.max(0, isTimed() ? time(rowKey) : recordTimestamp);
   }
 
   /** A window's start, or a session's end. */

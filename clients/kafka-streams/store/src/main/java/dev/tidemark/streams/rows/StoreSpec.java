@@ -34,12 +34,12 @@ public record StoreSpec(
 
   /** Whether it may emit on close: with a supplier of the job's own, only an emission tells. */
   public boolean mayEmitFinal() {
-    return emitsFinal || (layout != RowLayout.KEY_VALUE && !isOfDsl);
+    return emitsFinal || (layout.isTimed() && !isOfDsl);
   }
 
   /** For a store that does not exist yet. It keeps expired rows for as long as RocksDB may. */
   public Settings settings() {
-    if (layout == RowLayout.KEY_VALUE) {
+    if (!layout.isTimed()) {
       return Settings.getDefaultInstance();
     }
     long keptMs = retentionMs + segmentMs();
@@ -52,8 +52,7 @@ public record StoreSpec(
     if (layout == RowLayout.SESSION && emitsFinal) {
       return keepsSegment(keptMs);
     }
-    return keptMs == 0
-        || (layout != RowLayout.KEY_VALUE && Long.compareUnsigned(keptMs, retentionMs) > 0);
+    return keptMs == 0 || (layout.isTimed() && Long.compareUnsigned(keptMs, retentionMs) > 0);
   }
 
   /** Sessions that are emitted on close need that: they are read once they have expired. */
@@ -67,7 +66,7 @@ public record StoreSpec(
    */
   public long shownForMs() {
     return switch (layout) {
-      case KEY_VALUE -> 0;
+      case KEY_VALUE, BUFFER -> 0;
       case SESSION -> retentionMs;
       case WINDOW -> Math.max(retentionMs, retentionMs + (emitsFinal ? 1 : 0));
     };

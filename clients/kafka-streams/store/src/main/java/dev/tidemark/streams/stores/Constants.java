@@ -62,5 +62,16 @@ final class Constants {
   /** Or sooner, as long as sweeps take only 1/100 of the thread's time. */
   static final int SWEEP_REST_FACTOR = 100;
 
+  /** The buffers of {@code suppress()} keep 1/4 of an even share of the worker's memory. */
+  static final int BUFFER_MEMORY_SHARE = 4;
+
+  /** The objects of one of their records. */
+  static final int BUFFERED_RECORD_BYTES = 384;
+
+  /** They read as many records at a time as fit that share, within these bounds. */
+  static final int MIN_BUFFER_PAGE_RECORDS = 64;
+
+  static final int MAX_BUFFER_PAGE_RECORDS = 4096;
+
   private Constants() {}
 }

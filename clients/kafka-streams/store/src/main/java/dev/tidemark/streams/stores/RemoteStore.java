@@ -136,16 +136,23 @@ public abstract class RemoteStore implements StateStore {
   }
 
   /**
-   * Does nothing: this is also called after commits that failed. {@code ProducerWrapper} knows
-   * better.
+   * This is also called after commits that failed, so it confirms nothing. {@code ProducerWrapper}
+   * knows better.
    */
   @Override
-  public final void commit(Map<TopicPartition, Long> offsets) {}
+  public final void commit(Map<TopicPartition, Long> offsets) {
+    logChanges();
+  }
 
   /** What versions before 4.3 call instead. */
   @Override
   @SuppressWarnings("deprecation")
-  public final void flush() {}
+  public final void flush() {
+    logChanges();
+  }
+
+  /** Streams has a buffer do that before each commit. It logs any other store's writes itself. */
+  void logChanges() {}
 
   @Override
   public final void close() {

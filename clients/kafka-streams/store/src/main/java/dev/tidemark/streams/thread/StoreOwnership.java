@@ -19,7 +19,6 @@ import dev.tidemark.streams.internals.RecordBuffers;
 import dev.tidemark.streams.internals.StreamsVersion;
 import dev.tidemark.streams.internals.TaskInternals;
 import dev.tidemark.streams.rows.FutureTimestampLimit;
-import dev.tidemark.streams.rows.RowLayout;
 import dev.tidemark.streams.rows.StoreSpec;
 import java.time.Duration;
 import java.util.Collection;
@@ -114,7 +113,7 @@ public final class StoreOwnership {
     this.context = context;
     this.changelog = changelog;
 
-    if (spec.layout() != RowLayout.KEY_VALUE && threadContext.worker.settings.guardsWindows()) {
+    if (spec.layout().isTimed() && threadContext.worker.settings.guardsWindows()) {
       timeLimit = FutureTimestampLimit.withSlack(spec.retentionMs());
     }
     var name = spec.layout().storeName(spec.name());
