@@ -27,3 +27,11 @@ The first runs were on a machine with a load of 100 to 260, which made them a go
 | Streams' `OutageTest` | A real fault: after a commit that left the tails full, a thread did not poll. |
 | `large_rows_and_floods_neither_take_the_smallest_node_past_its_memory_nor_stop_a_writer`, and the example's `FaultTest` | 21 refusals where 20 are allowed, and a job that did not catch up. Both had a fraction of the cores that they need, beside simulations at the same priority. We changed the priorities, and not the tests. |
 
+| Flink's `SyncPrefetchTest` | Tests in one JVM shared a client, and so the first one's memory. Each that needs little now has its own. |
+| Flink 1.20's `TidemarkTtlTest` | A real fault of the new jar, which was fixed there. |
+
+## Measured
+
+From a fresh clone with empty caches, `.ci/run` passed in 1,059 s on 32 cores, beside other builds at a load of 60 to 130. Building took 236 s of that, and the examples' lanes ended last.
+
+**A mistake.** The commit that made the lanes also undid the commit before it, with the two seams for bundles. No test could notice, since that one changed no behaviour. It was made again.

@@ -164,7 +164,12 @@ impl Renewer<'_> {
                 [].into()
             },
             idle: self.tracker.idle(),
-            pending_loads: self.host.pending_loads(),
+            // Only a drain reads it, and counting visits every replica.
+            pending_loads: if placement.members.iter().any(|it| it.draining) {
+                self.host.pending_loads()
+            } else {
+                0
+            },
             throttled,
             holds_tasks_back: self.tracker.stalls_writes(env.now(), self.host.refused_segments())
                 || self.host.is_filling_for_reads(),

@@ -348,6 +348,15 @@ impl Registry {
         self.jobs.read().values().flat_map(Tasks::values).flatten().cloned().collect()
     }
 
+    pub fn len(&self) -> usize {
+        self.len.load(Relaxed)
+    }
+
+    /// No replica comes or goes meanwhile, so `visit` must be quick.
+    pub fn for_each_job(&self, mut visit: impl FnMut(&mut dyn Iterator<Item = &Arc<Replica>>)) {
+        self.jobs.read().values().for_each(|tasks| visit(&mut tasks.values().flatten()));
+    }
+
     pub fn primaries(&self) -> Vec<Arc<PrimaryPartition>> {
         self.all().iter().filter_map(|replica| replica.primary()).collect()
     }

@@ -15,6 +15,7 @@ use tidemark_tree::JobTotals;
 use super::headroom::Headroom;
 use super::ranking::{Ranking, Scores};
 use super::read_times::ReadTimes;
+use super::sample_choice::SampleChoice;
 use crate::constants::{HEADROOM_WINDOW_S, HISTORY_S};
 use crate::counters::Counters;
 use crate::membership::Membership;
@@ -110,7 +111,13 @@ impl Sampler {
     fn sample(&self, second: u64) {
         let mut jobs = BTreeMap::<Name, (Activity, JobTotals)>::new();
         let (mut store_misses, mut task_waits) = (Scores::new(), Scores::new());
-        for replica in self.registry.all() {
+        let SampleChoice { chosen, skipped } = SampleChoice::of(&self.registry, second);
+        for (replica, max_runs) in skipped {
+            let activity = Activity { max_runs, ..Activity::default() };
+            jobs.insert(replica.id.task.job.clone(), (activity, replica.tree.job_totals()));
+        }
+        for replica in chosen {
+            let work = replica.work.get();
             // A request can name any job, so only those with a manifest get a history.
             if replica.tree.view().is_none() {
                 continue;
@@ -121,6 +128,7 @@ impl Sampler {
             let (reads, records) = replica.health.take_work(&replica.work);
             let health = replica.report(&self.env, &self.member).and_then(|report| report.health);
             let max_runs = health.map_or(0, |health| health.max_runs);
+            replica.note_sampled(work, max_runs);
             *activity += &Activity { reads, records, max_runs, ..Activity::default() };
             if let misses @ 1.. = replica.health.take_misses(replica.tree.miss_gets()) {
                 let store = (replica.id.task.job.clone(), replica.id.store.clone());

@@ -11,6 +11,7 @@ mod metrics;
 mod ranking;
 mod read_times;
 mod reporter;
+mod sample_choice;
 
 pub(crate) use self::history::{History, Sampler};
 pub(crate) use self::list_stores::StoreLister;
