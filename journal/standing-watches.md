@@ -26,12 +26,12 @@ The other watches wait until the client sees a newer placement, and then locate 
 
 ## The options for scans
 
-| scan | of the CPU above | change |
+| scan | its part of the CPU above, roughly | change |
 | --- | --- | --- |
 | the sample of activity, each second | 8% | It still walks the map, and reads one counter of each replica. A list of changed replicas would need a mark at each of a dozen places where a primary changes, and a forgotten one would go stale for ever. |
 | the count of pending loads, at each renewal | 4% | Only a drain reads it, so it is counted only while a member drains. |
-| the report to the planner, at each renewal | about 8% | **None.** It would have to be by slot, and bundles change what a follower is. |
-| eviction, every 3 s | about 4% | None. |
+| the report to the planner, at each renewal | 8% | **None.** It would have to be by slot, and bundles change what a follower is. |
+| eviction, every 3 s | 4% | None. |
 
 ## Measured
 
