@@ -9,7 +9,7 @@ But a payment writes both rows together. In one tree, the newest profile lies in
 ## The design
 
 **A family is one partition.** It has one changelog, offset, epoch, stream time and list of snapshots. So no promise, no repair and no tool changes. Its keys are a prefix,
-one byte with the member's tag, and a suffix. Only retention differs by tag.
+four bytes with the member's tag, and a suffix. Only retention differs by tag.
 
 | part | what it knows of families |
 | --- | --- |
@@ -25,9 +25,29 @@ one byte with the member's tag, and a suffix. Only retention differs by tag.
 | --- | --- |
 | The client joins a prefix's queries into one range. The prototype did this, in the job. | It saves a lookup, but works only if the members are neighbours, one is a single row, and that row exists. Limits would be guesses. |
 | Stores keep their changelogs, and share a tree | A manifest with several offsets, and a flush that waits for all. See Kafka Streams below. |
-| Up to 256 members, in a shared list | Settings are copied on every read and write. Eight fit in 72 bytes, and a tag need only be a retention: see Flink below. |
-| Tags that the job numbers itself | Two members that swap their numbers would swap their rows unnoticed. So a member's tag is its position, and the settings have a hash of the names. |
 | Nodes filter a range by its tag | Every cache would have to know ranges with holes. It would spare a member's scan the network, but not the disk. |
+
+## Tags are hashes of names
+
+The first tag was one byte with the member's position, and the settings had a hash of all names, so that an open with other members was refused. But an empty cluster has no settings to compare with.
+A replay there with another order gave one member's rows to another, and no family could gain a member. Now a record says whose it is: its tag is 31 bits of the hash of its member's name.
+
+| option | against it |
+| --- | --- |
+| A record at the start of the changelog that says what each tag means | It would have to outlive retention, trims and log compaction, and every reader of the log would have to know it. |
+| One or two bytes of the hash | Of families with eight members, one in 10 or one in 2,300 would have to rename one. A renamed member could take another's rows unnoticed. |
+| The retention in the key too, so that nodes need no list | A new retention would be a new member, and an empty one. |
+| Tags that are classes of TTL, for Flink | The caches and the files' bounds would need a second id, of the state. And there were only eight. |
+| A fixed array of members, so that `Settings` stays `Copy` | Any limit is one that a Flink operator may pass. The list is shared now, and has up to 1,024. |
+
+It costs three more bytes in each key, which lz4 mostly removes. Members lie in the order of their hashes, so a job cannot put a profile beside its newest event. That matters only where a prefix has several blocks in one run.
+
+- **An open joins its members with the stored ones.** So an older version of a job still runs, and what it leaves out keeps its rows and its retention.
+- **A replay refuses a record of no known member.** That finds a renamed member, another prefix, and a store that has become a family, on an empty cluster too.
+- **A family without a log may be open,** for Flink, which learns of its states one by one. A tag that nobody has declared never expires, so a declaration can only shorten, and nothing has to wait for it.
+  It rides on every segment, which needs no request, retry or fence of its own.
+- **An open at a snapshot may change any retention.** Each member then has its own `expired_before`.
+- **A file lists its tags,** up to 16. It is dropped once those have expired, and the picker goes by the tags that the tree has. Otherwise an open family would never lose a whole file.
 
 ## What it gains
 
@@ -84,33 +104,11 @@ A member's scan costs what the family's does. And a member that is written once 
   | bytes written, without the ids | 1,759 | 1,840 | 2,062 | 2,478 | 1,752 |
 
   We took 0.5, which each primary's stagger lowers to between 0.28 and 0.5. Fewer runs gained under 2%.
-- **A member is known in the log only by its position.** A review found that a reader with other members, and a replay after a drop, took one member's rows for another's. Both are refused now. A replay on an empty cluster still cannot tell.
-  A record at the start of each changelog could say, but would have to outlive retention and trims.
 
 ## What stands in the way
 
 A card that the worker lacks costs a block for each run that has it: about 1.6 under Zipf 0.99, and 1.7 under 0.6. A share of 0.3 would meet both targets by the model, for a tenth more writes than two stores make. We kept the writes.
 Past that are a smaller filter in the owner, which takes half of its cache here; row counts in the filters, for long histories; and writing back an answer that took several blocks.
-
-## For Flink
-
-This is not built. An operator's states share one store today, as `group, state, key`, and each state with a TTL has a store of its own. A record that touches four states reads four places.
-
-```
-value  group  escaped(key, namespace)  00 01  tag  state
-list   group  escaped(key, namespace)  00 01  tag  state  offset
-map    group  escaped(key, namespace)  00 01  tag  state  the entry's key
-```
-
-- **The tag is a class of TTL, and not a state.** Tag 0 has none. The state's id stays a hash, and begins the suffix, so any number of states fit. A ninth TTL gets a store of its own, as now.
-- **Timers stay out.** They are read by time, across keys.
-- **A family's members must be able to change,** which they cannot yet. States are registered lazily, and a restore may change a TTL. An open at a snapshot must be allowed to add a tag
-  or change a retention. That needs `expired_before` for each tag. A state that is registered after the open needs a request that adds a tag. Subtasks must agree on the tags, so the tag should follow from the TTL.
-- **Caches need a prefix that ends after the state's id,** as `RangePrefix` ends after the tag. So do the files' bounds of suffixes, or a list's newest elements open every run.
-- **`getKeys`, migrations and canonical savepoints** scan one state. They would read all states of the operator, once for each. A savepoint should sort one scan into its states.
-- **Old checkpoints** have the old rows. They are copied at the restore, as a shard that a rescale cuts is.
-
-The gain is for operators with several states that are written together: up to one disk read for each state but the first. An operator with one state gains nothing.
 
 ## For Kafka Streams
 

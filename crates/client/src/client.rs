@@ -36,7 +36,7 @@ impl Client {
         log: Arc<dyn Changelog>,
         stores: &[StoreSpec],
     ) -> Result<Task, Error> {
-        open(&self.0, task, log, stores).await.map(Task::new)
+        Ok(Task::new(open(&self.0, task, log, stores).await?, StoreSpec::homes(stores.iter())))
     }
 
     /// Makes the caller the owner of stores that have no log, each with the rows of one of its snapshots, or
@@ -50,7 +50,8 @@ impl Client {
         task: TaskId,
         stores: &[(StoreSpec, Option<SnapshotId>)],
     ) -> Result<Task, Error> {
-        open_without_log(&self.0, task, stores).await.map(Task::new)
+        let homes = StoreSpec::homes(stores.iter().map(|(spec, _)| spec));
+        Ok(Task::new(open_without_log(&self.0, task, stores).await?, homes))
     }
 
     /// Reads a partition from outside, at offset `at_least` or later, waiting up to `wait` for it.

@@ -82,9 +82,8 @@ impl Reader {
     /// Reads one member of the `family` that the partition is, with that member's own keys. Reads fail
     /// with [`Error::Invalid`] unless it has the members and the prefix that its job declares.
     pub fn member(self, family: &StoreSpec, name: &str) -> Result<Self, Error> {
-        let settings = family.settings()?;
-        let member = Member { prefix: settings.prefix, tag: family.tag_of(name)? };
-        Ok(Self { member: Some(member), members_id: settings.members_id(), ..self })
+        let members_id = family.settings()?.members_id();
+        Ok(Self { member: Some(family.member(name)?), members_id, ..self })
     }
 
     /// Reads durable state, as an owner does. So it also sees a store that is only half filled.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::ready;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use tidemark_protocol::{Invalid, KeyRange, KeyRangeRef, Prefix, Settings};
+use tidemark_protocol::{Invalid, KeyRange, KeyRangeRef, Prefix, Tag};
 
 use crate::cache::Key;
 use crate::{Error, Range, Row};
@@ -21,23 +21,11 @@ pub(crate) struct Home {
     pub(crate) member: Option<Member>,
 }
 
-impl Home {
-    /// One for each store or member, of partitions with these `settings`.
-    pub(crate) fn all(settings: impl Iterator<Item = Settings>) -> Box<[Self]> {
-        let homes = |(partition, Settings { prefix, family, .. }): (usize, Settings)| {
-            let member = move |tag| (!family.is_none()).then_some(Member { prefix, tag });
-            let tags = 0..family.retentions_ms().len().max(1) as u8;
-            tags.map(move |tag| Self { partition, member: member(tag) })
-        };
-        settings.enumerate().flat_map(homes).collect()
-    }
-}
-
 /// One store of a family.
 #[derive(Clone, Copy)]
 pub(crate) struct Member {
     pub(crate) prefix: Prefix,
-    pub(crate) tag: u8,
+    pub(crate) tag: Tag,
 }
 
 impl Member {
@@ -51,7 +39,7 @@ impl Member {
     fn tagged(self, key: &[u8]) -> Option<Key> {
         let prefix = self.prefix.of(key)?;
         let mut tagged = Key::from_slice(prefix);
-        tagged.push(self.tag);
+        tagged.extend_from_slice(&self.tag.bytes());
         tagged.extend_from_slice(&key[prefix.len()..]);
         Some(tagged)
     }
@@ -73,7 +61,7 @@ impl Member {
         let end = match keys.end {
             Some(end) if end <= keys.start => start.clone(),
             Some(end) if end.starts_with(prefix) => self.tagged(end)?,
-            _ => Self { tag: self.tag + 1, ..self }.tagged(prefix)?,
+            _ => Self { tag: Tag(self.tag.0 + 1), ..self }.tagged(prefix)?,
         };
         Some((start, end))
     }
@@ -108,7 +96,7 @@ impl Member {
     #[inline]
     pub(crate) fn parts(self, key: &[u8]) -> Option<[&[u8]; 2]> {
         let prefix = self.prefix.of(key)?;
-        Some([prefix, key[prefix.len()..].strip_prefix(&[self.tag])?])
+        Some([prefix, key[prefix.len()..].strip_prefix(&self.tag.bytes())?])
     }
 }
 
@@ -122,12 +110,16 @@ mod tests {
         prop::collection::vec(prop::sample::select(vec![0, 0, 1, 1, 2, 255]), 0..5)
     }
 
+    fn tag() -> impl Strategy<Value = Tag> {
+        prop::sample::select(vec![0, 2, 0x0100, 0x0001_00fe, u32::MAX - 1]).prop_map(Tag)
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(20_000))]
         #[test]
         fn a_members_range_has_the_same_keys_in_the_partition_and_within_a_prefix_no_others(
             prefix in prop_oneof![(1..3u32).prop_map(Prefix::Bytes), Just(Prefix::Escaped)],
-            (tag, other_tag) in (0..3u8, 0..3u8),
+            (tag, other_tag) in (tag(), tag()),
             (start, end, key) in (key(), prop::option::of(key()), key()),
             is_prefix: bool,
         ) {

@@ -39,11 +39,11 @@ pub(crate) struct TimeLimit {
 }
 
 impl TimeLimit {
-    pub(crate) fn now(client: &Shared, settings: Settings) -> Self {
+    pub(crate) fn now(client: &Shared, settings: &Settings) -> Self {
         Self::at(client.env.wall_clock_ms(), &client.config, settings)
     }
 
-    pub(crate) fn at(now_ms: u64, config: &Config, settings: Settings) -> Self {
+    pub(crate) fn at(now_ms: u64, config: &Config, settings: &Settings) -> Self {
         let ahead_ms = match (config.max_timestamp_ahead, settings.shortest_retention_ms()) {
             (Duration::ZERO, 0) => MAX_DEFAULT_LEAD_MS,
             (Duration::ZERO, retention_ms) => default_lead_ms(retention_ms),

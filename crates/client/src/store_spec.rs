@@ -1,11 +1,11 @@
 //! What a job declares of a store, or of a family of stores.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidemark_protocol::{Family, Invalid, Name, Prefix, Settings};
+use tidemark_protocol::{Family, Invalid, Name, Prefix, Settings, Tag};
 
 use crate::Error;
+use crate::family::{Home, Member};
 
 /// A store to open.
 #[derive(Clone, Debug)]
@@ -51,13 +51,13 @@ impl StoreSpec {
         self
     }
 
-    /// Makes it a family: up to eight stores that share one partition, so that one disk read finds all their
+    /// Makes it a family: stores that share one partition, so that one disk read finds all their
     /// rows of a prefix. It needs a prefix, with which every key of every member must begin. Each member
     /// has its own name and retention.
     ///
     /// A task has a [`Store`](crate::Store) for each member, in place of one for the family. They share a
-    /// changelog, which has the family's name, and a stream time. The members, their order and their
-    /// retentions are fixed at the first open. The cluster must have format 4.
+    /// changelog, which has the family's name, and a stream time. A member is known by its name, so a later
+    /// open may add members, leave some out, or list them in another order. The cluster must have format 4.
     ///
     /// ```
     /// # use std::time::Duration;
@@ -72,34 +72,53 @@ impl StoreSpec {
 
     /// What its partition is made with.
     pub fn settings(&self) -> Result<Settings, Error> {
-        let Some(members) = &self.members else { return Ok(self.settings) };
+        let Some(members) = &self.members else { return Ok(self.settings.clone()) };
         let named = |why: Invalid| Error::Invalid(format!("family {}: {why}", self.name));
         self.family_settings(members).map_err(named)
     }
 
     fn family_settings(&self, members: &[Self]) -> Result<Settings, Invalid> {
-        let names =
-            members.iter().map(|it| Name::new(&it.name)).collect::<Result<BTreeSet<_>, _>>()?;
+        members.iter().try_for_each(|it| Name::new(&it.name).map(drop))?;
         let prefix = self.settings.prefix;
         let is_plain = |it: &Self| {
             it.members.is_none() && [Prefix::NONE, prefix].contains(&it.settings.prefix)
         };
         let rules = [
             (self.settings.retention_ms == 0, "give the retention to its members"),
-            (names.len() == members.len(), "each member needs its own name"),
             (members.iter().all(is_plain), "a member has no members, and no other prefix"),
         ];
         if let Some((_, rule)) = rules.into_iter().find(|(holds, _)| !holds) {
             return Err(Invalid::new(rule));
         }
-        let family = Family::new(members.iter().map(|it| (&*it.name, it.settings.retention_ms)))?;
-        Settings::of_family(prefix, family)
+        let member = |it: &Self| {
+            tidemark_protocol::Member::new(Tag::of_name(&it.name), it.settings.retention_ms)
+        };
+        Settings::of_family(prefix, Family::new(members.iter().map(member), false)?)
     }
 
-    /// The tag of the member of this `name`.
-    pub(crate) fn tag_of(&self, name: &str) -> Result<u8, Error> {
-        let tag = self.members.iter().flatten().position(|it| it.name == name);
+    /// Its member of this `name`.
+    pub(crate) fn member(&self, name: &str) -> Result<Member, Error> {
+        let member = self.members.iter().flatten().find(|it| it.name == name);
         let unknown = || Error::Invalid(format!("{} has no member {name}", self.name));
-        tag.map(|tag| tag as u8).ok_or_else(unknown)
+        member.map(|it| self.as_member(it)).ok_or_else(unknown)
+    }
+
+    fn as_member(&self, member: &Self) -> Member {
+        Member { prefix: self.settings.prefix, tag: Tag::of_name(&member.name) }
+    }
+
+    /// One for each store or member of a task with these `specs`.
+    pub(crate) fn homes<'a>(specs: impl Iterator<Item = &'a Self>) -> Box<[Home]> {
+        let mut homes = Vec::new();
+        for (partition, spec) in specs.enumerate() {
+            let home = |member| Home { partition, member };
+            match &spec.members {
+                Some(members) => {
+                    homes.extend(members.iter().map(|it| home(Some(spec.as_member(it)))))
+                }
+                None => homes.push(home(None)),
+            }
+        }
+        homes.into()
     }
 }

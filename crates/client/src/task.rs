@@ -61,8 +61,10 @@ impl Drop for Task {
 }
 
 impl Task {
-    pub(crate) fn new(OpenTask { owner, committer, senders }: OpenTask) -> Self {
-        let homes = Home::all(owner.stores.iter().map(|store| store.settings));
+    pub(crate) fn new(
+        OpenTask { owner, committer, senders }: OpenTask,
+        homes: Box<[Home]>,
+    ) -> Self {
         Self {
             has_family: homes.iter().any(|home| home.member.is_some()),
             homes,
@@ -330,7 +332,7 @@ impl Task {
     fn write_partition(&mut self, store: Store, mut record: Record<'_>) -> Result<(), Error> {
         let opened = &self.owner.stores[store.0];
         let config = &self.owner.client.config;
-        let limit = |clock_ms| TimeLimit::at(clock_ms, config, opened.settings);
+        let limit = |clock_ms| TimeLimit::at(clock_ms, config, &opened.settings);
         if opened.settings.expires() && !limit(self.clock_ms).accepts(record.timestamp) {
             self.clock_ms = self.owner.client.env.wall_clock_ms();
             limit(self.clock_ms).check_write(&opened.id, record.timestamp)?;

@@ -109,7 +109,8 @@ impl Importer {
     ) -> Result<Outcome, Error> {
         let (mut failures, mut failed_at) = (0, None);
         loop {
-            let attempt = self.attempt(partition, (settings, &mut ceiling), follows, progress);
+            let attempt =
+                self.attempt(partition, (settings.clone(), &mut ceiling), follows, progress);
             let error = match attempt.await {
                 Ok(outcome) => return Ok(outcome),
                 Err(error) => error,
@@ -159,7 +160,7 @@ impl Importer {
         settings: Option<Settings>,
     ) -> Result<Outcome, Error> {
         self.check_rightful_rows(partition).await?;
-        self.log.check_stream_time_kept(&self.client, partition, settings).await?;
+        self.log.check_stream_time_kept(&self.client, partition, settings.clone()).await?;
         let next =
             self.client.drop_for_rebuild(partition, &self.log, settings, self.ceiling).await?;
         let outcome = self.import_under(partition, next, false, &Progress::default()).await;
@@ -223,7 +224,7 @@ impl Importer {
         let delete_retention = self.log.delete_retention(partition).await?;
         self.log.limit_checkpoints(partition, delete_retention).await?;
         // Timestamps decide nothing in a key-value store, so that need not start over.
-        let is_timed = self.log.uses_stream_time(partition, settings).await?;
+        let is_timed = self.log.uses_stream_time(partition, settings.clone()).await?;
         let ceiling = ceiling.filter(|_| is_timed);
         let max = ceiling.map(|ceiling| ceiling.max);
         let is_of_streams = self.log.topic(partition).await?.format != StoreFormat::Plain;
@@ -236,9 +237,9 @@ impl Importer {
             }
             // A dropped store tells its predecessor's settings, which a rebuild may be replacing.
             let found = store.settings.clone().filter(|_| store.exists);
-            let settings = settings_to_resume(settings, found.map(Settings::from));
-            let fits =
-                store.changelog_id == extent.id.bytes() && store.settings == Some(settings.into());
+            let settings = settings_to_resume(settings.clone(), found.map(Settings::from));
+            let fits = store.changelog_id == extent.id.bytes()
+                && store.settings == Some(settings.clone().into());
             let own_ceiling = store.ceiling.map(|own| Timestamp(own.max_timestamp_ms));
             let why = if store.exists && !fits {
                 "it was filled from another topic, or with other settings"
@@ -248,7 +249,14 @@ impl Importer {
                 let is_compacted = Some(delete_retention.is_some());
                 let import = self
                     .client
-                    .import_with(partition, settings, &extent, ceiling, is_compacted, is_of_streams)
+                    .import_with(
+                        partition,
+                        settings.clone(),
+                        &extent,
+                        ceiling,
+                        is_compacted,
+                        is_of_streams,
+                    )
                     .await?;
                 let (offset, seen) = (import.durable()?, (now, written, delete_retention));
                 let resumed =

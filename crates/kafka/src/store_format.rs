@@ -204,9 +204,9 @@ fn with_segment(retention_ms: u64) -> u64 {
 pub(crate) fn settings_to_resume(wanted: Settings, found: Option<Settings>) -> Settings {
     let today = |found: &Settings| {
         let retention_ms = with_segment(found.retention_ms.checked_sub(1)?);
-        Some(Settings { retention_ms, ..*found })
+        Some(Settings { retention_ms, ..found.clone() })
     };
-    found.filter(|found| today(found) == Some(wanted)).unwrap_or(wanted)
+    found.filter(|found| today(found) == Some(wanted.clone())).unwrap_or(wanted)
 }
 
 fn timestamp(time: i64) -> Timestamp {
@@ -286,11 +286,11 @@ mod tests {
     #[test]
     fn an_import_goes_on_in_a_window_store_of_an_earlier_build() {
         let wanted = StoreFormat::Window.settings(Some(Duration::from_secs(600)));
-        let kept_for = |retention_ms| Settings { retention_ms, ..wanted };
+        let kept_for = |retention_ms| Settings { retention_ms, ..wanted.clone() };
         assert_eq!(wanted, kept_for(900_000));
-        assert_eq!(settings_to_resume(wanted, Some(kept_for(600_001))), kept_for(600_001));
+        assert_eq!(settings_to_resume(wanted.clone(), Some(kept_for(600_001))), kept_for(600_001));
         for other in [None, Some(kept_for(0)), Some(kept_for(500_001))] {
-            assert_eq!(settings_to_resume(wanted, other), wanted);
+            assert_eq!(settings_to_resume(wanted.clone(), other), wanted);
         }
     }
 }

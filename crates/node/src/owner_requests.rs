@@ -38,7 +38,7 @@ impl OwnerRequests {
             open.topology.clear();
             open.notes_catch_up = false;
         }
-        if !open.settings.family.is_none() {
+        if open.settings.family.is_some() {
             self.claimer.member.look_for_format(Format::V4).await?;
             self.claimer.member.format().require(Format::V4, "a family")?;
         }

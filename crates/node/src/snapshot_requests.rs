@@ -157,7 +157,7 @@ fn check_offer(
             on_new_log(&image.snapshot().meta, ChangelogId::new(&offer.changelog_id)?, offset)
         }
     };
-    if !meta.settings.family.is_none() {
+    if meta.settings.family.is_some() {
         format.require(Format::V4, "a family").map_err(|refusal| Invalid::new(refusal.message))?;
     }
     // The next open sets it anew.

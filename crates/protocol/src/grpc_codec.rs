@@ -74,7 +74,10 @@ impl Parcel for Request {
         const KEYS: u32 = 4;
         const RANGES: u32 = 5;
         let store = |bytes: &[u8]| Some(1 + sum_fields(bytes, &[KEYS, RANGES], |_| Some(1))?);
-        Some(1 + sum_fields(bytes, &[READ], |read| sum_fields(read, &[STORES], store))?)
+        // A family's members: in an append, in an open, and in either as it is relayed.
+        const MEMBERS: [&[u32]; 4] = [&[3, 19], &[5, 2, 5, 3], &[41, 4, 19], &[41, 3, 2, 5, 3]];
+        let members: Option<usize> = MEMBERS.iter().map(|path| count_at(bytes, path)).sum();
+        Some(1 + members? + sum_fields(bytes, &[READ], |read| sum_fields(read, &[STORES], store))?)
     }
 }
 
@@ -122,6 +125,12 @@ pub fn sum_fields(
     Some(total)
 }
 
+/// How many messages there are at the end of a `path` of tags.
+fn count_at(bytes: &[u8], path: &[u32]) -> Option<usize> {
+    let [tag, rest @ ..] = path else { return Some(1) };
+    sum_fields(bytes, &[*tag], |inner| count_at(inner, rest))
+}
+
 /// What the generated service sends `E` and receives `D` with.
 #[derive(Default)]
 pub(crate) struct Codec<E, D>(PhantomData<(E, D)>);
@@ -164,7 +173,7 @@ impl<D: Parcel> Decoder for Unpacker<D> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::{Read, StoreRead};
+    use crate::wire::{Append, Family, Open, Read, Relay, Settings, StoreRead, relay};
 
     fn read(stores: usize, keys: usize, ranges: usize) -> Request {
         let (keys, ranges) = (vec![Default::default(); keys], vec![Default::default(); ranges]);
@@ -174,6 +183,25 @@ mod tests {
             cluster: 0,
             body: Some(request::Body::Read(Read { stores, ..Default::default() })),
         }
+    }
+
+    fn with_members(count: usize) -> [Request; 4] {
+        let members = vec![Default::default(); count];
+        let append = Append { members: members.clone(), ..Default::default() };
+        let family = Some(Family { members, is_open: false });
+        let open = Open {
+            settings: Some(Settings { family, ..Default::default() }),
+            ..Default::default()
+        };
+        let relayed =
+            |body| request::Body::Relay(Relay { body: Some(body), ..Default::default() }.into());
+        [
+            relayed(relay::Body::Append(append.clone())),
+            relayed(relay::Body::Open(open.clone())),
+            request::Body::Append(append),
+            request::Body::Open(open),
+        ]
+        .map(|body| Request { body: Some(body), ..Default::default() })
     }
 
     #[test]
@@ -192,7 +220,10 @@ mod tests {
                 vec![read(len - 1, 0, 0)],
                 vec![read(1, len - 2, 0)],
                 vec![read(1, 0, len - 2)],
-            ] {
+            ]
+            .into_iter()
+            .chain(with_members(len - 1).map(|request| vec![request]))
+            {
                 let bytes = Requests { requests, ..Default::default() }.encode_to_vec();
                 assert_eq!(Requests::unpack(&bytes[..]).is_ok(), fits);
             }

@@ -27,7 +27,7 @@ mod trouble;
 mod waits;
 
 pub use crate::clone_stage::CloneStage;
-pub use crate::family::{Family, RangePrefix};
+pub use crate::family::{Family, Member, RangePrefix, Tag, longest_retention_ms};
 pub use crate::format_version::Format;
 pub use crate::grpc_codec::{Parcel, UNCOUNTED_MESSAGE_BYTES, sum_fields};
 pub use crate::ids::{Epoch, Generation, Incarnation, LogEpoch, Offset, Timestamp};

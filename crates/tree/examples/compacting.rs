@@ -109,7 +109,12 @@ async fn run(load: Load, size: u64, flush_rows: u64) {
             n += 1;
         }
         let (incarnation, stream_time, start) = (Incarnation(1), Timestamp(n), cpu());
-        let head = PartitionMeta { incarnation, settings, stream_time, ..PartitionMeta::default() };
+        let head = PartitionMeta {
+            incarnation,
+            settings: settings.clone(),
+            stream_time,
+            ..PartitionMeta::default()
+        };
         writer.publish(vec![writer.batch(records.finish(), Timestamp::ZERO)], head).await.unwrap();
         env.sleep(Duration::from_secs(60)).await;
         let (view, written) = (tree.view().unwrap(), cpu());

@@ -83,6 +83,8 @@ pub const MAX_COMPRESSION: usize = 4;
 pub const MIN_BLOCK_ROWS: usize = 12;
 /// A family's block may grow to this many times the usual size, to end with a prefix.
 pub const FAMILY_BLOCK_STRETCH: usize = 2;
+/// A manifest lists no more of a family's members for a file, since each takes up to 25 bytes.
+pub const MAX_FILE_MEMBERS: usize = 16;
 /// A block that is to be read from the disk cache is compared with this many before it, to share a read.
 pub const SHARED_READ_DISTANCE: usize = 12;
 /// lz4's acceleration: how many bytes it steps over at first, while it looks for a match.

@@ -245,7 +245,7 @@ fn unexpired(
     let mut runs = Vec::with_capacity(base.runs.len() + 1);
     for run in &base.runs {
         let mut files = run.files.clone();
-        files.retain(|file| !file.meta.expired(meta.tree_settings(), meta.stream_time));
+        files.retain(|file| !file.meta.expired(&meta.tree_settings(), meta.stream_time));
         if files.len() == run.files.len() || !compactions.try_reserve(run) {
             runs.push(run.clone());
         } else {
@@ -268,7 +268,7 @@ async fn flush(
         return write_part(&manifest, under, &batches, keys, 1, &rules, cause).await;
     }
     // A tombstone may hide a row in another part of the same flush.
-    let (partial, rules) = (&DropRules { older: None, ..rules }, &rules);
+    let (partial, rules) = (&DropRules { older: None, ..rules.clone() }, &rules);
     let is_whole = under.is_empty() && batches.iter().all(|batch| in_memory(batch).is_some());
     let is_local = batches.iter().any(UnflushedBatch::is_local);
     // The first run of these rows to reach storage counts as flushed, and any later as compacted.

@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use tidemark_client::{Client, Error, Offset, PartitionId, Reader, Store, StoreSpec, TaskId};
 use tidemark_payments::{CARD_KEY_BYTES, Table};
-use tidemark_protocol::Name;
+use tidemark_protocol::{Name, Tag};
 
 const FAMILY: &str = "cards";
-/// In the order of their tags. So a card's profile comes right after its newest event.
 const MEMBERS: [Table; 2] = [Table::History, Table::Profile];
 
 /// How the tables lie in partitions, each of which has its own log.
@@ -77,12 +76,13 @@ impl Layout {
         key: &'a [u8],
         buffer: &'a mut Vec<u8>,
     ) -> (Table, &'a [u8]) {
-        let tag = key.get(CARD_KEY_BYTES).filter(|_| self.is_member(first));
-        let Some(&table) = tag.and_then(|&tag| MEMBERS.get(usize::from(tag))) else {
+        let tag = Tag::in_key(key, CARD_KEY_BYTES).filter(|_| self.is_member(first));
+        let Some(table) = MEMBERS.into_iter().find(|it| Some(Tag::of_name(it.name())) == tag)
+        else {
             return (first, key);
         };
         key.clone_into(buffer);
-        buffer.remove(CARD_KEY_BYTES);
+        buffer.drain(CARD_KEY_BYTES..CARD_KEY_BYTES + Tag::BYTES);
         (table, buffer)
     }
 }

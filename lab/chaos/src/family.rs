@@ -1,13 +1,15 @@
 //! The last store of [`Workload::Family`](crate::Workload), which is a family.
 //!
-//! Its partition has the usual keys. A key's group is its prefix, and its index is its tag. So the log and the
-//! external readers see nothing new, but an owner must ask each member for its part of a range.
+//! A key's group is its prefix, and its index is the rank of its tag. So the partition's keys are in the usual order,
+//! and external readers read it whole, but an owner must ask each member for its part of a range.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_checker::{Key, Query, Row};
 use tidemark_client::{self as client, KeyRange, Range, Store, StoreSpec};
+use tidemark_protocol::Tag;
 
 use crate::row_encoding::{self, GROUP_SPAN, STORES};
 
@@ -16,17 +18,38 @@ pub(crate) const MEMBER_RETENTIONS_MS: [u64; 4] = [8000, 0, 2000, 8000];
 const MEMBERS: Key = MEMBER_RETENTIONS_MS.len() as Key;
 const PREFIX_BYTES: usize = 3;
 
+/// The members, in the order of their tags.
+static TAGS_AND_NAMES: LazyLock<[(Tag, &str); MEMBERS as usize]> = LazyLock::new(|| {
+    let mut members = ["a", "b", "c", "d"].map(|name| (Tag::of_name(name), name));
+    members.sort_unstable();
+    members
+});
+
 pub(crate) fn spec() -> StoreSpec {
-    let member =
-        |(tag, retention_ms)| match (StoreSpec::new(&format!("member-{tag}")), retention_ms) {
-            (spec, 0) => spec,
-            (spec, ms) => spec.retention(Duration::from_millis(ms)),
-        };
-    let members = MEMBER_RETENTIONS_MS.into_iter().enumerate().map(member);
+    let member = |(&(_, name), retention_ms)| match retention_ms {
+        0 => StoreSpec::new(name),
+        ms => StoreSpec::new(name).retention(Duration::from_millis(ms)),
+    };
+    let members = TAGS_AND_NAMES.iter().zip(MEMBER_RETENTIONS_MS).map(member);
     StoreSpec::new(STORES[FAMILY]).prefix_bytes(PREFIX_BYTES as u32).members(members)
 }
 
-/// A key of the same group whose index is a tag.
+/// The partition's key or bound for one of [`row_encoding`]'s. An index that is no member's comes after all tags.
+pub(crate) fn tagged(key: Bytes) -> Bytes {
+    let Some(&index) = key.get(PREFIX_BYTES) else { return key };
+    let after_all = Tag(u32::MAX << u8::BITS | u32::from(index));
+    let tag = TAGS_AND_NAMES.get(usize::from(index)).map_or(after_all, |member| member.0);
+    [&key[..PREFIX_BYTES], &tag.bytes(), &key[PREFIX_BYTES + 1..]].concat().into()
+}
+
+/// The inverse of [`tagged`], for a member's key. No other store's key has a tag.
+pub(crate) fn untagged(key: &[u8]) -> Option<Vec<u8>> {
+    let tag = Tag::in_key(key, PREFIX_BYTES)?;
+    let index = TAGS_AND_NAMES.iter().position(|member| member.0 == tag)? as u8;
+    Some([&key[..PREFIX_BYTES], &[index], &key[PREFIX_BYTES + Tag::BYTES..]].concat())
+}
+
+/// A key of the same group whose index is a member's.
 pub(crate) fn nearest_key(key: Key) -> Key {
     key - key % GROUP_SPAN + key % MEMBERS
 }

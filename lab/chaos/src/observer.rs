@@ -3,17 +3,19 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use bytes::Bytes;
 use fastrand::Rng;
 use futures::TryStreamExt;
 use futures::future::{join, join_all};
 use tidemark_checker::{Event, Key, Micros, NodeCall, Promise, Query};
-use tidemark_client::{Error, LogError, Offset};
+use tidemark_client::{Error, KeyRange, LogError, Offset};
 use tidemark_log::Span;
 use tidemark_protocol::MAX_READS_PER_REQUEST;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
 use crate::constants::{FOLLOW_BYTES, FOLLOW_EVERY, READ_EVERY, READ_WAIT};
+use crate::family::{self, FAMILY};
 use crate::row_encoding::{self, EVERYTHING, STORES};
 use crate::run_context::RunContext;
 use crate::stream_keys::{self, EVENTS};
@@ -141,6 +143,14 @@ pub(crate) async fn read_externally(context: &RunContext, task: u32) {
     }
 }
 
+/// A key or a bound, as the partition of `store` has it.
+fn stored(context: &RunContext, store: usize, key: Bytes) -> Bytes {
+    match context.options.workload {
+        Workload::Family if store == FAMILY => family::tagged(key),
+        _ => key,
+    }
+}
+
 fn random_key(context: &RunContext, rng: &mut Rng) -> Key {
     match context.options.workload {
         Workload::Mixed | Workload::Family => row_encoding::random_key(rng),
@@ -206,7 +216,8 @@ async fn get(
     let is_large = rng.u16(..500) == 0;
     let count = if is_large { row_encoding::large_count(rng) } else { rng.usize(1..24) };
     let keys: Vec<_> = (0..count).map(|_| random_key(context, rng)).collect();
-    let bytes: Vec<_> = keys.iter().map(|&key| row_encoding::key_bytes(key)).collect();
+    let bytes: Vec<_> =
+        keys.iter().map(|&key| stored(context, store, row_encoding::key_bytes(key))).collect();
     let reader = context.client.reader(context.partition(task, store), Offset(at_least), READ_WAIT);
     let sent = context.clock.now();
     let answer = match reader.multi_get(&bytes).await {
@@ -236,7 +247,9 @@ pub(crate) async fn scan(
 ) -> Result<(), Error> {
     let reader = context.client.reader(context.partition(task, store), Offset(at_least), READ_WAIT);
     let sent = context.clock.now();
-    let answer = reader.scan(row_encoding::range(query)).await?;
+    let (mut range, stored) = (row_encoding::range(query), |key| stored(context, store, key));
+    range.keys = KeyRange { start: stored(range.keys.start), end: range.keys.end.map(stored) };
+    let answer = reader.scan(range).await?;
     let rows = answer.value.map_ok(|row| row_encoding::parse_row(&row)).try_collect().await?;
     let node_call = NodeCall::Read { at_least, offset: answer.offset.0, query, rows };
     context.record_call(task, store, sent, node_call).await;

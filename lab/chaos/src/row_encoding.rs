@@ -190,6 +190,8 @@ pub(crate) fn parse_record(record: Record<'_>) -> Write {
 }
 
 fn parse_key(bytes: &[u8]) -> Key {
+    let untagged = family::untagged(bytes);
+    let bytes = untagged.as_deref().unwrap_or(bytes);
     let key = bytes.first_chunk().map(|&head| Key::from_be_bytes(head));
     key.filter(|&key| key_bytes(key) == bytes).unwrap_or(Key::MAX)
 }

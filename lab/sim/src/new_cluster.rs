@@ -36,7 +36,7 @@ pub(crate) async fn copy_bucket(world: &Arc<World>, partition: Partition) {
         if client.drop_store(&partition.id()).await.is_ok() {
             world.trace.count("store dropped in a bucket copy");
         }
-        let settings = world.plan.stores[partition.store];
+        let settings = world.plan.stores[partition.store].clone();
         if client.rebuild(&partition.id(), &log, Some(settings), None).await.is_ok() {
             world.trace.count("store filled in a bucket copy");
         }

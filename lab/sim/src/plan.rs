@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_client::StoreSpec;
-use tidemark_protocol::{Family, PartitionId, Prefix, Settings, TaskId};
+use tidemark_protocol::{Family, Member, PartitionId, Prefix, Settings, Tag, TaskId};
 use tidemark_tree::Warmth;
 
 use crate::actors::StreamKeys;
@@ -178,7 +178,10 @@ impl Plan {
     /// The same, but one of its partitions is a family.
     pub(crate) fn with_family(mut self, rng: &SeededRng) -> Self {
         let names = MEMBER_NAMES.into_iter().take(rng.pick(&[1, 2, 2, 3, 3]));
-        let family = Family::new(names.map(|name| (name, rng.pick(&RETENTIONS_MS))));
+        let family = Family::new(
+            names.map(|name| Member::new(Tag::of_name(name), rng.pick(&RETENTIONS_MS))),
+            false,
+        );
         let prefix = Prefix::Bytes(rng.pick(&[1, 2, 2, 8, self.key_filler_bytes as u32 + 1]));
         let settings = Settings::of_family(prefix, family.expect("it has a few members"));
         let store = rng.below(self.stores.len());
@@ -187,17 +190,17 @@ impl Plan {
     }
 
     /// For each [`Store`](tidemark_client::Store) of an owner: its partition, and its tag if that is a family.
-    pub(crate) fn homes(&self) -> Vec<(usize, Option<u8>)> {
-        let homes = |(store, settings): (usize, &Settings)| match settings.family.retentions_ms() {
+    pub(crate) fn homes(&self) -> Vec<(usize, Option<Tag>)> {
+        let homes = |(store, settings): (usize, &Settings)| match settings.members() {
             [] => vec![(store, None)],
-            members => (0..members.len() as u8).map(|tag| (store, Some(tag))).collect(),
+            members => members.iter().map(|member| (store, Some(member.tag))).collect(),
         };
         self.stores.iter().enumerate().flat_map(homes).collect()
     }
 
     /// No key is shorter, so that each has the prefix of a family.
     pub(crate) fn least_key_bytes(&self) -> usize {
-        let family = self.stores.iter().find(|settings| !settings.family.is_none());
+        let family = self.stores.iter().find(|settings| settings.family.is_some());
         family.map_or(0, |settings| settings.prefix.to_fields().0 as usize)
     }
 
@@ -230,18 +233,22 @@ impl Plan {
     }
 
     pub(crate) fn specs(&self) -> Vec<StoreSpec> {
-        self.stores.iter().zip(STORE_NAMES).map(|(settings, name)| spec(name, *settings)).collect()
+        self.stores
+            .iter()
+            .zip(STORE_NAMES)
+            .map(|(settings, name)| spec(name, settings.clone()))
+            .collect()
     }
 }
 
 pub(crate) fn spec(name: &str, settings: Settings) -> StoreSpec {
     let spec = StoreSpec::new(name).prefix(settings.prefix);
-    let member =
-        |(name, &retention_ms)| self::spec(name, Settings::new(retention_ms, Prefix::NONE));
+    let member = |member: &Member| {
+        let name = MEMBER_NAMES.into_iter().find(|name| Tag::of_name(name) == member.tag);
+        self::spec(name.expect("it is of a plan"), Settings::new(member.retention_ms, Prefix::NONE))
+    };
     match settings.retention_ms {
-        _ if !settings.family.is_none() => {
-            spec.members(MEMBER_NAMES.into_iter().zip(settings.family.retentions_ms()).map(member))
-        }
+        _ if settings.family.is_some() => spec.members(settings.members().iter().map(member)),
         0 => spec,
         retention_ms => spec.retention(Duration::from_millis(retention_ms)),
     }

@@ -79,9 +79,9 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         for partition in source.partitions {
             let (importer, progress) = (importer.clone(), Arc::new(Progress::default()));
             totals.running.push(progress.clone());
+            let settings = source.settings.clone();
             imports.spawn(async move {
-                let outcome =
-                    importer.import(&partition, source.settings, follows, &progress).await;
+                let outcome = importer.import(&partition, settings, follows, &progress).await;
                 (partition, progress, outcome)
             });
         }

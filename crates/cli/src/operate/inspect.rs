@@ -1,10 +1,11 @@
 //! `tidemark inspect`.
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use serde_json::{Value, json};
 use tidemark_env::Env;
-use tidemark_protocol::{Offset, PartitionId};
+use tidemark_protocol::{Family, Offset, PartitionId};
 use tidemark_tree::{Config, FileSummary, Forest, ManifestSummary, partition_of};
 
 use crate::connect::BucketArgs;
@@ -87,7 +88,7 @@ fn manifest_facts(partition: &PartitionId, summary: &ManifestSummary, durable: O
         ("without_log", json!(head.without_log)),
         ("snapshots", json!(summary.snapshots.len())),
         ("retention_ms", json!(head.settings.retention_ms)),
-        ("member_retentions_ms", json!(head.settings.family.to_wire().map(|it| it.retentions_ms))),
+        ("retentions_ms_by_tag", json!(head.settings.family.as_ref().map(retentions_ms_by_tag))),
         ("prefix", json!(format!("{:?}", head.settings.prefix).to_lowercase())),
         ("stored_bytes", json!(summary.files().map(|file| file.size_bytes).sum::<u64>())),
     ]
@@ -126,4 +127,8 @@ fn files(summary: &ManifestSummary, kept: &[FileSummary]) -> String {
             })
         });
     table(["run", "file", "size", "rows", "tombstones"], 2, rows)
+}
+
+fn retentions_ms_by_tag(family: &Family) -> BTreeMap<String, u64> {
+    family.members().iter().map(|it| (format!("{:?}", it.tag), it.retention_ms)).collect()
 }

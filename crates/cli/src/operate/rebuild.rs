@@ -70,9 +70,12 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     // `None` if an owner has opened the partition meanwhile.
     let offset = match log {
         #[cfg(feature = "lab")]
-        Log::StandIn(log) => {
-            Some(client.rebuild(partition, &log, settings, ceiling).await.map_err(log_work_error)?)
-        }
+        Log::StandIn(log) => Some(
+            client
+                .rebuild(partition, &log, settings.clone(), ceiling)
+                .await
+                .map_err(log_work_error)?,
+        ),
         #[cfg(feature = "kafka")]
         Log::Kafka(log) => {
             use tidemark_kafka::{Importer, Outcome};
@@ -82,7 +85,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
                 &partition.task.job,
                 std::num::NonZeroUsize::MIN,
             )?;
-            let outcome = importer.with_ceiling(ceiling).rebuild(partition, settings).await;
+            let outcome = importer.with_ceiling(ceiling).rebuild(partition, settings.clone()).await;
             match outcome.map_err(log_work_error)? {
                 Outcome::Filled(offset) => Some(offset),
                 Outcome::Yielded => None,

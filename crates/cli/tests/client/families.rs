@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_client::{
-    Client, Direction, Error, Offset, Range, ReadBatch, Store, StoreSpec, Timestamp,
+    Client, Direction, Error, Offset, Range, ReadBatch, Store, StoreSpec, Task, Timestamp,
 };
 
 use crate::{World, partition, reader, task_id};
@@ -31,11 +31,11 @@ async fn a_family_that_is_malformed_or_has_changed_is_refused_and_loses_nothing(
     let client = Client::new(world.config());
     let open = async |spec| client.open(task_id(), Arc::new(world.log.clone()), &[spec]).await;
     let [history, profile] = members();
-    let nine = (0..9).map(|number| StoreSpec::new(&format!("member-{number}")));
+    let many = (0..1025).map(|number| StoreSpec::new(&format!("member-{number}")));
     for (spec, why) in [
         (StoreSpec::new("cards").members(members()), "needs a prefix"),
-        (family([]), "1 to 8 members, not 0"),
-        (family(nine), "1 to 8 members, not 9"),
+        (family([]), "1 to 1024 members, not 0"),
+        (family(many), "1 to 1024 members, not 1025"),
         (family(members()).retention(HOUR), "give the retention to its members"),
         (family([profile.clone(), profile.clone()]), "its own name"),
         (family([profile.clone().prefix_bytes(5)]), "no other prefix"),
@@ -55,12 +55,7 @@ async fn a_family_that_is_malformed_or_has_changed_is_refused_and_loses_nothing(
         if is_dropped {
             client.drop_store(&partition("cards")).await.unwrap();
         }
-        for spec in [
-            family([profile.clone(), history.clone()]),
-            family([StoreSpec::new("limits"), history.clone(), profile.clone()]),
-            family(members()).prefix_bytes(3),
-            StoreSpec::new("cards").prefix_bytes(4),
-        ] {
+        for spec in [family(members()).prefix_bytes(3), StoreSpec::new("cards").prefix_bytes(4)] {
             assert_says(open(spec).await, "declare it as it was, or under a new name");
         }
     }
@@ -107,28 +102,73 @@ async fn a_dropped_store_does_not_become_a_family_on_the_same_changelog() {
 }
 
 #[tokio::test]
-async fn a_reader_that_declares_other_members_is_refused() {
+async fn a_reader_gets_the_member_that_it_names_unless_it_declares_another_prefix() {
     let world = World::start(1, "").await;
     let client = Client::new(world.config());
     write_card(&world, &client, &[family(members())], 2).await;
     let profiles = |spec| reader(&client, "cards", Offset::ZERO).member(&spec, "profile").unwrap();
-    for other in [family([StoreSpec::new("profile")]), family(members()).prefix_bytes(3)] {
-        let profiles = profiles(other);
-        assert_says(profiles.get(b"card\0").await, "not the family that the reader declares");
-        assert_says(profiles.scan(Range::all()).await, "not the family that the reader declares");
+    let other = profiles(family(members()).prefix_bytes(3));
+    assert_says(other.get(b"card\0").await, "not the family that the reader declares");
+    assert_says(other.scan(Range::all()).await, "not the family that the reader declares");
+    for spec in [family(members()), family([StoreSpec::new("profile")])] {
+        assert_eq!(profiles(spec).get(b"card\0").await.unwrap().value.unwrap(), [1][..]);
     }
-    assert_eq!(profiles(family(members())).get(b"card\0").await.unwrap().value.unwrap(), [1][..]);
+}
+
+/// The first byte of the row that [`write_card`] writes, in each of so many `stores`.
+async fn card(task: &mut Task, stores: usize) -> Vec<Option<u8>> {
+    let mut values = Vec::new();
+    for store in 0..stores {
+        values.push(task.get(Store(store), b"card\0").await.unwrap().map(|value| value[0]));
+    }
+    values
 }
 
 #[tokio::test]
-#[should_panic(expected = "it was not refused")]
+async fn each_member_keeps_its_rows_when_a_changelog_is_replayed_with_more_members_in_another_order()
+ {
+    let (old, new) = (World::start(1, "").await, World::start(1, "").await);
+    write_card(&old, &Client::new(old.config()), &[family(members())], 2).await;
+    let [history, profile] = members();
+    let specs = [family([profile, StoreSpec::new("limits"), history])];
+    for (world, is_dropped) in [(&old, false), (&old, true), (&new, false)] {
+        let client = Client::new(world.config());
+        if is_dropped {
+            client.drop_store(&partition("cards")).await.unwrap();
+        }
+        let mut task = client.open(task_id(), Arc::new(old.log.clone()), &specs).await.unwrap();
+        assert_eq!(card(&mut task, 3).await, [Some(1), None, Some(0)]);
+    }
+}
+
+#[tokio::test]
 async fn an_empty_cluster_refuses_to_replay_a_familys_changelog_with_other_members() {
     let (old, new) = (World::start(1, "").await, World::start(1, "").await);
     write_card(&old, &Client::new(old.config()), &[family(members())], 2).await;
-    let swapped = family(members().into_iter().rev());
-    let opened =
-        Client::new(new.config()).open(task_id(), Arc::new(old.log.clone()), &[swapped]).await;
-    assert_says(opened, "under a new name");
+    let client = Client::new(new.config());
+    let open = async |spec| client.open(task_id(), Arc::new(old.log.clone()), &[spec]).await;
+    assert_says(open(family(members()).prefix_bytes(3)).await, "under a new name");
+    client.drop_store(&partition("cards")).await.unwrap();
+    let renamed = family([StoreSpec::new("events"), StoreSpec::new("profile")]);
+    assert_says(open(renamed).await, "declare those too");
+    assert_eq!(card(&mut open(family(members())).await.unwrap(), 2).await, [Some(0), Some(1)]);
+}
+
+#[tokio::test]
+async fn a_member_that_was_added_keeps_its_rows_and_its_retention_while_a_job_leaves_it_out() {
+    let world = World::start(1, "").await;
+    let client = Client::new(world.config());
+    let (old, new) = ([family([StoreSpec::new("profile")])], [family(members())]);
+    write_card(&world, &client, &old, 1).await;
+    let mut task = world.open(&client, &new).await;
+    task.put(Store(0), b"card\0", &[7], Timestamp::ZERO).unwrap();
+    task.commit(2).await.unwrap();
+    for (time, history) in [(HOUR / 2, Some(7)), (HOUR, None)] {
+        let mut task = world.open(&client, &old).await;
+        task.put(Store(0), b"next", b"", Timestamp(time.as_millis() as u64)).unwrap();
+        task.commit(3).await.unwrap();
+        assert_eq!(card(&mut world.open(&client, &new).await, 2).await, [history, Some(0)]);
+    }
 }
 
 #[tokio::test]

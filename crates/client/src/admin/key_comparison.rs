@@ -83,7 +83,7 @@ impl KeyComparison<'_> {
                 share.insert(key, Sides { stored, logged: Logged::Nothing });
             }
         }
-        self.compare_up_to(scan.offset, scope, share).await?;
+        self.compare_up_to(scan.offset, scope.clone(), share).await?;
         let end = self.excuse_rewritten(scan.offset, scope, share).await?;
         let retention = log.delete_retention(partition).await?;
         let was_compacted = retention.is_some() || scan.offset.0 < description.compacted_until;

@@ -111,12 +111,11 @@ impl Client {
         };
         let own = found.as_ref().filter(|found| found.exists || found.can_be_put_back);
         let own = own.map(|found| found.settings.clone().unwrap_or_default().into());
-        if own
-            .zip(settings)
-            .is_some_and(|(own, given): (Settings, _)| own.members_id() != given.members_id())
+        if (own.as_ref().zip(settings.as_ref()))
+            .is_some_and(|(own, given): (&Settings, _)| own.members_id() != given.members_id())
         {
             return Err(Error::Invalid(format!(
-                "{partition} must keep its members, so give it no settings"
+                "{partition} must keep its family's prefix, so give it no settings"
             )));
         }
         let settings = settings.or(own).ok_or_else(|| {
@@ -128,7 +127,7 @@ impl Client {
             .as_ref()
             .is_none_or(|it| it.changelog_id == extent.id.bytes() && it.compacted_until > 0);
         if let Some(ceiling) = ceiling
-            && may_log_stream_time(log, partition, settings, was_compacted).await?
+            && may_log_stream_time(log, partition, settings.clone(), was_compacted).await?
         {
             self.check_none_repeated(log, partition, start, ceiling).await?;
         }
@@ -136,16 +135,18 @@ impl Client {
         if description.is_some() {
             log.check_replay(partition, start, extent.end).await?;
         }
-        let is_timed = log.uses_stream_time(partition, settings).await?;
+        let is_timed = log.uses_stream_time(partition, settings.clone()).await?;
         let kept = found.filter(|found| found.changelog_id == extent.id.bytes());
         let next = ceiling.or(kept.and_then(|found| found.ceiling).map(Ceiling::from));
         if is_timed {
-            self.check_timestamps(log, (partition, next), settings, start, extent.end).await?;
+            self.check_timestamps(log, (partition, next), settings.clone(), start, extent.end)
+                .await?;
         }
         // The log may have been trimmed while its timestamps were checked.
         if start > Offset::ZERO || is_timed {
-            start =
-                self.check_coverage(partition, log, (settings, ceiling.map(|it| it.max))).await?;
+            start = self
+                .check_coverage(partition, log, (settings.clone(), ceiling.map(|it| it.max)))
+                .await?;
         }
         self.drop_with(partition, ceiling, Some((&extent.id, start))).await?;
         // The tombstone has no ceiling to pass on if the manifest has turned out to be corrupt.
@@ -188,7 +189,7 @@ impl Client {
         while from < until {
             from = match read_log(&self.0, log, source, from, until).await {
                 Ok(segment) => {
-                    TimeLimit::now(&self.0, settings)
+                    TimeLimit::now(&self.0, &settings)
                         .check_logged(&self.0, log, source, &segment)
                         .await?;
                     segment.end

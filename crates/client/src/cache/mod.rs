@@ -44,15 +44,15 @@ pub(crate) type Key = SmallVec<[u8; 24]>;
 
 /// Which rows have expired.
 #[derive(Clone, Copy)]
-pub(crate) struct Expiry {
-    pub(crate) settings: Settings,
+pub(crate) struct Expiry<'a> {
+    pub(crate) settings: &'a Settings,
     /// Stream time, the open transaction included.
     pub(crate) now: Timestamp,
     /// Stream time that no abort can take back.
     pub(crate) settled: Timestamp,
 }
 
-impl Expiry {
+impl Expiry<'_> {
     /// Whether the row of `key` that was `written` then has expired.
     #[inline]
     pub(crate) fn hides(&self, key: &[u8], written: Timestamp) -> bool {
@@ -228,7 +228,7 @@ impl StoreCache {
         &mut self,
         key: &[u8],
         hashes: Hashes,
-        expiry: Expiry,
+        expiry: Expiry<'_>,
         rows: &mut impl RowSink,
     ) -> bool {
         if let Some(single) = self.index.row_of(key, hashes.key) {
@@ -246,7 +246,7 @@ impl StoreCache {
         &mut self,
         range: RangeRef<'_>,
         prefix: Option<u32>,
-        expiry: Expiry,
+        expiry: Expiry<'_>,
         rows: &mut impl RowSink,
     ) -> Option<Miss> {
         if !self.index.may_have_span(prefix) {
@@ -261,7 +261,7 @@ impl StoreCache {
     }
 
     /// Applies a put or a delete, and says whether its key was known to be absent.
-    pub(crate) fn write(&mut self, row: Record<'_>, hashes: Hashes, expiry: Expiry) -> bool {
+    pub(crate) fn write(&mut self, row: Record<'_>, hashes: Hashes, expiry: Expiry<'_>) -> bool {
         if !self.budget.fits(row.size_bytes()) {
             self.forget(&mut [row.key]);
             return false;

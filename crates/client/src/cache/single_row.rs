@@ -54,7 +54,7 @@ impl SingleRow {
     }
 
     /// Adds its value to `rows`, if it is live.
-    pub(super) fn read(&mut self, expiry: Expiry, rows: &mut impl RowSink) {
+    pub(super) fn read(&mut self, expiry: Expiry<'_>, rows: &mut impl RowSink) {
         self.credit.earn(self.bytes.len(), self.size_bytes());
         let row = self.row();
         if let Some(value) = row.value.filter(|_| expiry.is_live(&row)) {

@@ -128,7 +128,7 @@ impl Span {
     }
 
     /// Adds to `rows` the live value of a key that it contains, if there is one.
-    pub(super) fn get(&mut self, key: &[u8], expiry: Expiry, rows: &mut impl RowSink) {
+    pub(super) fn get(&mut self, key: &[u8], expiry: Expiry<'_>, rows: &mut impl RowSink) {
         let found = self.search(key);
         let slot = found.ok().map(|index| self.page.slot(index));
         self.note_read(found.unwrap_or_else(|index| index), slot.map_or(0, Slot::size_bytes));
@@ -142,7 +142,7 @@ impl Span {
     pub(super) fn read(
         &mut self,
         RangeRef { keys: KeyRangeRef { start, end }, direction, limit }: RangeRef<'_>,
-        expiry: Expiry,
+        expiry: Expiry<'_>,
         rows: &mut impl RowSink,
     ) -> bool {
         let inner_end = end.filter(|end| self.ends_above(end));
@@ -167,7 +167,7 @@ impl Span {
             }
     }
 
-    fn remove_dead_rows(&mut self, indexes: Range<usize>, expiry: Expiry) {
+    fn remove_dead_rows(&mut self, indexes: Range<usize>, expiry: Expiry<'_>) {
         let len_before = self.page.len();
         self.page.remove(indexes, |key, slot| expiry.hides_for_good(key, slot.written));
         if self.page.len() < len_before {
@@ -177,7 +177,7 @@ impl Span {
     }
 
     /// Applies a put or a delete of a key that it contains, and says whether it had no row of that.
-    pub(super) fn write(&mut self, row: &Record<'_>, expiry: Expiry, is_scarce: bool) -> bool {
+    pub(super) fn write(&mut self, row: &Record<'_>, expiry: Expiry<'_>, is_scarce: bool) -> bool {
         // It is about to be packed again, which need not keep what has expired.
         if !self.page.has_room_for(row) && expiry.settings.expires() {
             self.remove_dead_rows(0..self.page.len(), expiry);

@@ -154,7 +154,7 @@ impl StoreIndex {
         &mut self,
         range: RangeRef<'_>,
         prefix: Option<u32>,
-        expiry: Expiry,
+        expiry: Expiry<'_>,
         rows: &mut impl RowSink,
     ) -> Known {
         let (mut rest, mut empty_spans) = (None::<InlineRange>, 0);
@@ -213,7 +213,7 @@ impl StoreIndex {
         &mut self,
         row: Record<'_>,
         hashes: Hashes,
-        expiry: Expiry,
+        expiry: Expiry<'_>,
         is_scarce: bool,
     ) -> bool {
         let mut was_absent = false;

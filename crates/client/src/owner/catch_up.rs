@@ -94,7 +94,8 @@ impl CatchUp {
         if extent.end < self.committed(store) {
             return Err(Error::Retry(extent.open_transaction(id)));
         }
-        let target = Target::of_owner(&*self.log, id.clone(), store.settings, extent).await?;
+        let target =
+            Target::of_owner(&*self.log, id.clone(), store.settings.clone(), extent).await?;
         let (owner, _senders) =
             take_up(client, &self.log, (&[target], IfDropped::Fail), (self.epoch, now), producer)
                 .await?;
@@ -119,7 +120,8 @@ impl CatchUp {
         if !found.exists || (found.applied, found.durable) != (applied, applied) {
             return Err(Error::Retry("it is still being rebuilt".into()));
         }
-        let target = Target::of_owner(&*self.log, store.id.clone(), store.settings, extent.clone());
+        let target =
+            Target::of_owner(&*self.log, store.id.clone(), store.settings.clone(), extent.clone());
         let target = Target { must_exist: true, ..target.await? };
         let (mut opened, partition) = target.open(client, Proof::Import(Done {})).await?;
         let (offset, times) = (partition.tail.durable(), Times { fenced_at: now, opened_at: now });

@@ -91,7 +91,8 @@ pub(super) async fn start_over(
 ) -> Result<(), Error> {
     let id = &target.id;
     let (store, extent) = (client.describe_from_memory(id).await?, log.extent(id).await?);
-    let covered = is_covered(client, log, (id, &store), &extent, (opened.settings, None)).await?;
+    let covered =
+        is_covered(client, log, (id, &store), &extent, (opened.settings.clone(), None)).await?;
     // A newer owner's checkpoint would explain it all.
     producer.confirm().await?;
     let problem = format!(

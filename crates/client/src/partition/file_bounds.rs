@@ -29,7 +29,7 @@ impl FileBounds {
         }
     }
 
-    fn have_expired(&self, expiry: Expiry) -> bool {
+    fn have_expired(&self, expiry: Expiry<'_>) -> bool {
         expiry.hides_all_for_good(self.newest)
     }
 
@@ -38,7 +38,7 @@ impl FileBounds {
         &self,
         key: &[u8],
         range: Option<KeyRangeRef<'_>>,
-        expiry: Expiry,
+        expiry: Expiry<'_>,
     ) -> bool {
         let is_late = |(prefix, end): &(Prefix, [u8; 8])| {
             prefix.of(key).is_some_and(|it| compare_keys(&key[it.len()..], end).is_ge())
@@ -50,7 +50,7 @@ impl FileBounds {
     }
 
     /// The lowest of `keys` from which on they are excluded, if any are.
-    pub(super) fn first_excluded(&self, keys: KeyRangeRef<'_>, expiry: Expiry) -> Option<Key> {
+    pub(super) fn first_excluded(&self, keys: KeyRangeRef<'_>, expiry: Expiry<'_>) -> Option<Key> {
         if self.have_expired(expiry) {
             return Some(Key::from_slice(keys.start));
         }

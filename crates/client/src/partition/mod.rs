@@ -38,8 +38,7 @@ pub use self::tail::Offsets;
 use self::tail::Tail;
 pub(crate) use self::tail::{Action, Outgoing};
 use crate::cache::{
-    Budget, Cause, Expiry, Hashes, InlineRange, KeyHasher, Learned, Miss, SequenceDetector,
-    StoreCache,
+    Budget, Cause, Hashes, InlineRange, KeyHasher, Learned, Miss, SequenceDetector, StoreCache,
 };
 use crate::constants::MAX_QUICK_ROWS;
 use crate::rows::{RowCount, RowSink, USUAL_ROWS};
@@ -93,8 +92,8 @@ impl Partition {
                 durable == Offset::ZERO,
             ),
             file_bounds: None,
-            settings,
             needs_prefix: settings.prefix == Prefix::NONE,
+            settings,
         }
     }
 
@@ -127,7 +126,7 @@ impl Partition {
     pub(crate) fn abort(&mut self) {
         self.overlay.seal();
         self.index_writes();
-        let (expiry, mut changed) = (self.expiry(), Vec::new());
+        let (expiry, mut changed) = (self.overlay.expiry(&self.settings), Vec::new());
         for (key, was_absent) in self.overlay.open_keys() {
             if was_absent {
                 let delete = Record { key, value: None, timestamp: Timestamp::ZERO };
@@ -157,7 +156,7 @@ impl Partition {
     }
 
     fn apply_writes(&mut self) {
-        let expiry = self.expiry();
+        let expiry = self.overlay.expiry(&self.settings);
         self.overlay.index_writes(|it, batches| {
             self.filter.add(it.filter_hash);
             self.cache.may_know(it.hashes)
@@ -177,7 +176,7 @@ impl Partition {
         self.tail.replay(end, batches.clone())?;
         self.index_writes();
         for batch in &batches {
-            let expiry = self.expiry();
+            let expiry = self.overlay.expiry(&self.settings);
             self.overlay.replay(batch, |row| {
                 let hashes = self.cache.hasher().of_key(row.key);
                 self.filter.add(self.filter.hash_to_add(row));
@@ -229,11 +228,6 @@ impl Partition {
         self.overlay.time()
     }
 
-    fn expiry(&self) -> Expiry {
-        let (now, settled) = (self.overlay.time(), self.overlay.settled_time());
-        Expiry { settings: self.settings, now, settled }
-    }
-
     #[inline]
     pub(crate) fn lookup<'a>(&self, query: QueryRef<'a>) -> Lookup<'a> {
         let hashes = match query {
@@ -277,15 +271,18 @@ impl Partition {
         match lookup.query {
             QueryRef::Get(_, key) => (!self.get(key, lookup.hashes, rows)).then(Miss::default),
             QueryRef::Range(_, range) if range.is_empty() => None,
-            QueryRef::Range(_, range) => {
-                self.cache.read(range, lookup.hashes.prefix, self.expiry(), rows)
-            }
+            QueryRef::Range(_, range) => self.cache.read(
+                range,
+                lookup.hashes.prefix,
+                self.overlay.expiry(&self.settings),
+                rows,
+            ),
         }
     }
 
     /// Says whether the key's value or its absence is known.
     fn get(&mut self, key: &[u8], hashes: Hashes, rows: &mut impl RowSink) -> bool {
-        let expiry = self.expiry();
+        let expiry = self.overlay.expiry(&self.settings);
         if self.cache.get(key, hashes, expiry, rows) {
             return true;
         }
@@ -305,9 +302,9 @@ impl Partition {
     }
 
     fn is_in_no_file(&self, RangeRef { keys, .. }: RangeRef<'_>) -> bool {
-        self.file_bounds
-            .as_ref()
-            .is_some_and(|it| it.exclude(keys.start, Some(keys), self.expiry()))
+        self.file_bounds.as_ref().is_some_and(|it| {
+            it.exclude(keys.start, Some(keys), self.overlay.expiry(&self.settings))
+        })
     }
 
     /// The part of `range` that no file has, if its whole answer lies there.
@@ -320,11 +317,11 @@ impl Partition {
         {
             return None;
         }
-        let expiry = self.expiry();
+        let expiry = self.overlay.expiry(&self.settings);
         let start = self.file_bounds.as_ref()?.first_excluded(range.keys, expiry)?;
         let part = InlineRange { start, ..range.into() };
         let prefix = self.cache.hasher().of_range(part.as_ref().keys);
-        let rows = self.overlay.range(part.as_ref(), prefix, self.settings);
+        let rows = self.overlay.range(part.as_ref(), prefix, &self.settings);
         rows.filter(|row| expiry.is_live(row)).nth(range.limit - 1).is_some().then_some(part)
     }
 
@@ -345,7 +342,7 @@ impl Partition {
             self.cache.learn_row(Record { key, ..row }, self.cache.hasher().of_key(key).key);
         }
         if let Some(rows) = rows {
-            self.expiry().add_value_if_live(Record { key, ..row }, rows);
+            self.overlay.expiry(&self.settings).add_value_if_live(Record { key, ..row }, rows);
         }
     }
 
@@ -360,7 +357,7 @@ impl Partition {
         read: Option<(RangeRef<'_>, &mut Rows)>,
     ) -> Option<InlineRange> {
         self.index_writes();
-        let expiry = self.expiry();
+        let expiry = self.overlay.expiry(&self.settings);
         let (mut rows, mut live_rows, mut dead_rows) = (SmallVec::<[_; USUAL_ROWS]>::new(), 0, 0);
         let (mut last, prefix) = (None, self.cache.hasher().of_range(asked.keys));
         let wants_more = |row: Record<'a>| {
@@ -374,7 +371,7 @@ impl Partition {
             live_rows < asked.limit
         };
         if self.overlay.may_have(prefix) {
-            let newer = self.overlay.range(asked, prefix, self.settings);
+            let newer = self.overlay.range(asked, prefix, &self.settings);
             lay_over(newer, page.records(), page.more, asked.direction).all(wants_more);
         } else {
             page.records().all(wants_more);

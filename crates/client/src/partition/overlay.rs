@@ -7,7 +7,7 @@ use tidemark_env::{prefetch, prefetch_bytes};
 use tidemark_protocol::{Invalid, RangeRef, Record, Records, RecordsBuilder, Settings, Timestamp};
 
 use super::index::Index;
-use crate::cache::Hashes;
+use crate::cache::{Expiry, Hashes};
 use crate::constants::{
     MAX_TRIM_STEPS, MAX_UNINDEXED_BYTES, MAX_UNINDEXED_RECORDS, WARMED_BATCH_BYTES,
 };
@@ -276,13 +276,19 @@ impl Overlay {
         prefix.is_none_or(|prefix| self.index.may_have(prefix))
     }
 
+    /// What has expired by its times.
+    #[inline]
+    pub(super) fn expiry<'a>(&self, settings: &'a Settings) -> Expiry<'a> {
+        Expiry { settings, now: self.time(), settled: self.settled_time() }
+    }
+
     /// The newest record of each key of `range`, which is not empty, whatever its limit. Those that
     /// have expired for good, whatever their keys, are left out: so have the rows that they hide.
     pub(super) fn range<'a>(
         &'a mut self,
         range: RangeRef<'_>,
         prefix: Option<u32>,
-        settings: Settings,
+        settings: &'a Settings,
     ) -> impl Iterator<Item = Record<'a>> + use<'a> {
         let (batches, settled) = (&self.batches, self.undo.time);
         let is_unexpired =

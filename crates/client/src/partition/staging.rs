@@ -48,7 +48,9 @@ pub(crate) fn stage<'a>(
         let access = if is_prefix { Access::Slots } else { Access::Search };
         if !cache.prefetch_entries(lookup.key_hash(), lookup.hashes.prefix, access) {
             overlay.index.prefetch_link(lookup.hashes.chain());
-            lookup.key_hash().inspect(|_| filter.prefetch(start, partition.expiry()));
+            lookup
+                .key_hash()
+                .inspect(|_| filter.prefetch(start, partition.overlay.expiry(&partition.settings)));
         }
     }
     partitions.iter_mut().for_each(Partition::apply_writes);

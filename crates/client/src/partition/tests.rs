@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use proptest::prelude::*;
-use tidemark_protocol::{Direction, KeyRange, Page, Prefix};
+use tidemark_protocol::{Direction, Family, KeyRange, Member, Page, Prefix, Tag};
 
 use super::tail::Action;
 use super::*;
@@ -111,7 +111,7 @@ impl Rig {
     /// It has no rows at `offset`, but knows that only at 0.
     fn opened_at(offset: Offset, settings: Settings, budget: &Arc<Budget>) -> Self {
         let partition =
-            Partition::new(settings, (offset, Timestamp::ZERO, None), budget.clone(), 1);
+            Partition::new(settings.clone(), (offset, Timestamp::ZERO, None), budget.clone(), 1);
         let partition = Arc::new(Mutex::new(partition));
         budget.register(&(Arc::downgrade(&partition) as _), 1);
         Self {
@@ -179,8 +179,8 @@ impl Rig {
         }
         self.committed.drain(..self.committed.len().saturating_sub(spared + 1));
         let (applied, floor) = (self.partition().tail.offsets().applied.0, self.committed[0].0.0);
-        let (durable, rows) = &self.committed[self.writes as usize % self.committed.len()];
-        let file_bounds = self.sends_bounds.then(|| rows.bounds(*durable, self.settings));
+        let (durable, rows) = &self.committed.clone()[self.writes as usize % self.committed.len()];
+        let file_bounds = self.sends_bounds.then(|| rows.bounds(*durable, self.settings.clone()));
         let progress = wire::Progress {
             wanted_snapshot: 0,
             last_snapshot: 0,
@@ -208,7 +208,7 @@ impl Rig {
         };
         let max_rows = if pick.is_multiple_of(4) { 2 } else { usize::MAX };
         let page = |replica: &Model, range: &InlineRange| {
-            replica.page(*settings, range.as_ref(), max_rows)
+            replica.page(settings.clone(), range.as_ref(), max_rows)
         };
         let (mut ahead, mut rows) = (Vec::new(), Rows::default());
         let mut lookup = partition.lookup(query.as_ref());
@@ -224,7 +224,7 @@ impl Rig {
                     let (replica, range) = (replica(), partition.sequence.note(key));
                     ahead.extend(range.map(|it| (page(replica, &it), it, Cause::Sequence)));
                     let (wire::Lookup { value, written_ms }, mut found) =
-                        (replica.lookup(*settings, key), Vec::new());
+                        (replica.lookup(settings.clone(), key), Vec::new());
                     if let Some(value) = value.as_deref() {
                         let timestamp = Timestamp(written_ms);
                         Record { key: &[], value: Some(value), timestamp }.pack(&mut found);
@@ -262,9 +262,9 @@ impl Rig {
 
     fn check(&mut self, query: &Query, pick: usize) {
         let expected = match query {
-            Query::Get(_, key) => Answer::Get(self.now.lookup(self.settings, key).value),
+            Query::Get(_, key) => Answer::Get(self.now.lookup(self.settings.clone(), key).value),
             Query::Range(_, range) => {
-                let page = self.now.page(self.settings, range.as_ref(), usize::MAX);
+                let page = self.now.page(self.settings.clone(), range.as_ref(), usize::MAX);
                 let rows = page.unpacked().map(|row| Row { key: row.key, value: row.value });
                 Answer::Range(rows.collect::<Vec<_>>().into())
             }
@@ -335,16 +335,24 @@ fn escaped(key: &[u8]) -> Vec<u8> {
     }
 }
 
-fn escape(step: &mut Step) {
+/// Makes the second byte a tag.
+fn tagged(key: &[u8]) -> Vec<u8> {
+    match key {
+        [prefix, tag, rest @ ..] => [&[*prefix][..], &[*tag; Tag::BYTES], rest].concat(),
+        short => short.into(),
+    }
+}
+
+fn rewrite_keys(step: &mut Step, rewrite: fn(&[u8]) -> Vec<u8>) {
     match step {
-        Step::Write { key, .. } => *key = escaped(key),
-        Step::Read { query: Query::Get(_, key), .. } => *key = escaped(key).into(),
+        Step::Write { key, .. } => *key = rewrite(key),
+        Step::Read { query: Query::Get(_, key), .. } => *key = rewrite(key).into(),
         Step::Read { query: Query::Range(_, Range { keys, .. }), .. } => {
             *keys = match keys.end.as_deref() {
                 Some(end) if *keys != KeyRange::prefix(&keys.start) => {
-                    KeyRange::between(&escaped(&keys.start), &escaped(end))
+                    KeyRange::between(&rewrite(&keys.start), &rewrite(end))
                 }
-                _ => KeyRange::prefix(&escaped(&keys.start)),
+                _ => KeyRange::prefix(&rewrite(&keys.start)),
             };
         }
         _ => {}
@@ -393,12 +401,14 @@ proptest! {
 
     #[test]
     fn every_read_agrees_with_a_map_when_rows_expire_by_their_tags(
-        steps in prop::collection::vec(step(), 0..600),
+        mut steps in prop::collection::vec(step(), 0..600),
         retentions_ms in prop::collection::vec(prop::sample::select(vec![0, 10, 60]), 2..=4),
         cache_bytes in prop::sample::select(vec![0, 700, 3000, 1 << 20]),
         opened_at in 0..2u64,
     ) {
-        let family = tidemark_protocol::Family::new(retentions_ms.into_iter().map(|ms| ("member", ms)));
+        steps.iter_mut().for_each(|step| rewrite_keys(step, tagged));
+        let tags = [0, 1, 255, 2].map(|byte| Tag(u32::from_be_bytes([byte; _])));
+        let family = Family::new(tags.into_iter().zip(retentions_ms).map(|(tag, ms)| Member::new(tag, ms)), false);
         let settings = Settings::of_family(Prefix::Bytes(1), family.unwrap()).unwrap();
         play(Rig::opened_at(Offset(opened_at), settings, &Arc::new(Budget::new(cache_bytes))), steps);
     }
@@ -423,7 +433,7 @@ proptest! {
         retention_ms in prop::sample::select(vec![0, 10, 60]),
         cache_bytes in prop::sample::select(vec![0, 700, 3000, 1 << 20]),
     ) {
-        steps.iter_mut().for_each(escape);
+        steps.iter_mut().for_each(|step| rewrite_keys(step, escaped));
         play(Rig::new(Settings::new(retention_ms, Prefix::Escaped), cache_bytes), steps);
     }
 }

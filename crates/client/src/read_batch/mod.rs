@@ -3,7 +3,7 @@
 mod routing;
 
 use bytes::Bytes;
-use tidemark_protocol::{Direction, KeyRangeRef, MAX_KEY_BYTES, QueryRef, RangeRef};
+use tidemark_protocol::{Direction, KeyRangeRef, MAX_KEY_BYTES, QueryRef, RangeRef, Tag};
 
 pub(crate) use self::routing::{Routed, route};
 use crate::cache::InlineRange;
@@ -160,7 +160,9 @@ impl ReadBatch {
         let mut member_keys = start.map(|start| &self.member_keys[start..]);
         self.answers.rows.between(self.place(query)).map(move |(key, value)| match &mut member_keys
         {
-            Some(keys) => (keys.split_off(..key.len() - 1).expect("each row has its key"), value),
+            Some(keys) => {
+                (keys.split_off(..key.len() - Tag::BYTES).expect("each row has its key"), value)
+            }
             None => (key, value),
         })
     }

@@ -59,6 +59,7 @@ pub(crate) struct CheckedAppend {
     flush_next: bool,
     expects_marker: Option<bool>,
     snapshot: Option<NewSnapshot>,
+    members: Vec<wire::Member>,
     /// The owner's tails are full.
     is_blocked: bool,
 }
@@ -85,6 +86,7 @@ impl CheckedAppend {
             expects_marker: (append.expects_marker || append.expects_no_marker)
                 .then_some(!append.expects_no_marker),
             snapshot: NewSnapshot::from_wire(append)?,
+            members: append.members.clone(),
             is_blocked: append.backlog.is_some_and(|backlog| backlog.blocked),
         })
     }
@@ -378,16 +380,18 @@ impl Ingest {
     }
 }
 
-/// The primary's state, if the lease runs and the segment has the right epoch, offset and snapshot.
+/// The primary's state, if the lease runs and the segment has the right epoch, offset and snapshot. It has the
+/// segment's members by then.
 fn state_for<'a>(
     primary: &'a PrimaryPartition,
     append: &CheckedAppend,
 ) -> Result<MutexGuard<'a, State>, Refusal> {
-    let state = primary.leased_state()?;
+    let mut state = primary.leased_state()?;
     state.offsets.check_segment(append.epoch, append.start)?;
     append
         .snapshot
         .as_ref()
         .map_or(Ok(()), |snapshot| snapshot.check(primary, &state, append.end))?;
+    state.offsets.declare(&append.members)?;
     Ok(state)
 }

@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use tidemark_protocol::{Epoch, Offset, Reason, Refusal, SnapshotId, Timestamp};
+use tidemark_protocol::{Epoch, Invalid, Offset, Reason, Refusal, SnapshotId, Timestamp, wire};
 use tidemark_tree::{FrozenList, PartitionMeta, SharedList};
 
 use crate::refusals::unknown_store;
@@ -151,6 +151,20 @@ impl<B: Clone> Offsets<B> {
     /// What the segment that was just applied says of the offset after it.
     pub fn set_expects_marker(&mut self, expects_marker: Option<bool>) {
         self.applied.expects_marker = expects_marker;
+    }
+
+    /// Takes the retentions that a segment declares for an open family. Until they are durable its rows only last longer.
+    pub fn declare(&mut self, members: &[wire::Member]) -> Result<(), Invalid> {
+        match &mut self.applied.settings.family {
+            _ if members.is_empty() => {}
+            Some(family) => family.declaring(members)?.into_iter().for_each(|new| *family = new),
+            None => {
+                return Err(Invalid::new(
+                    "the segment declares members, but the store is no family",
+                ));
+            }
+        }
+        Ok(())
     }
 
     pub fn set_last_snapshot(&mut self, id: SnapshotId) {

@@ -21,7 +21,9 @@ pub(super) fn restored(
     }
     let is_store = |it: &&PartitionMeta| it.exists() && !it.changelog.is_reserved();
     let present = || predecessor.into_iter().chain([before]).filter(is_store);
-    if present().any(|it| (&it.changelog, it.settings) != (&rows.changelog, rows.settings)) {
+    if present()
+        .any(|it| it.changelog != rows.changelog || it.settings.joined(&rows.settings).is_none())
+    {
         let why = "the snapshot is of another changelog than the store, or has other settings; \
                    to give the present rows up, stop the job and drop the store first";
         return Err(Refusal::new(Reason::Mismatch, why));

@@ -165,7 +165,7 @@ fn of_members(source: Source, store: &StoreRequest<'_>) -> Result<Source, Refusa
     if [0, source.view.meta().settings.members_id()].contains(&store.members_id) {
         return Ok(source);
     }
-    let why = "the store is not the family that the reader declares: it has other members, or another prefix";
+    let why = "the store is not the family that the reader declares: it is no family, or has another prefix";
     Err(Refusal::new(Reason::Invalid, why))
 }
 

@@ -2,6 +2,7 @@
 
 mod ceiling;
 mod early_flushes;
+mod families;
 mod faulty_files;
 mod floods;
 mod handovers;

@@ -35,13 +35,17 @@ impl Rig {
         start: Start,
         retention_ms: u64,
     ) -> Result<Owner<'_>, Refusal> {
+        self.open_as(start, wire::Settings { retention_ms, ..Default::default() }).await
+    }
+
+    pub(super) async fn open_as(
+        &self,
+        start: Start,
+        settings: wire::Settings,
+    ) -> Result<Owner<'_>, Refusal> {
         let open = wire::Open {
             partition: partition(),
-            settings: Some(wire::Settings {
-                retention_ms,
-                without_log: true,
-                ..Default::default()
-            }),
+            settings: Some(wire::Settings { without_log: true, ..settings }),
             proof: Some(Proof::AfterEpoch(self.describe().await?.epoch)),
             start: Some(start),
             ..Default::default()

@@ -237,7 +237,7 @@ async fn open(
         let buffer_bytes = ((share * (INPUT_FILES * file_bytes) as f64) as u64)
             .max(file_bytes / MIN_INPUT_PART)
             .max(MIN_INPUT_BYTES);
-        let wanted = |file: &Sst| !file.meta.expired(rules.settings, rules.now);
+        let wanted = |file: &Sst| !file.meta.expired(&rules.settings, rules.now);
         let mut input = Input::new(&run, keys, wanted, (buffer_bytes, is_lean), cause.pool());
         if !is_lean {
             input.read_ahead().await?;

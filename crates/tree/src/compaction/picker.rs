@@ -30,7 +30,7 @@ use crate::version::RunShape;
 pub fn choose(
     runs: &[RunShape],
     busy: usize,
-    settings: TreeSettings,
+    settings: &TreeSettings,
     now: Timestamp,
     stats: &CompactionStats,
 ) -> Option<Range<usize>> {
@@ -84,7 +84,7 @@ pub fn choose(
 /// A compaction into the oldest of `runs` that is likely to free what `threshold` asks for.
 pub fn reclaim(
     runs: &[RunShape],
-    settings: TreeSettings,
+    settings: &TreeSettings,
     now: Timestamp,
     stats: &CompactionStats,
     threshold: ReclaimThreshold,
@@ -150,7 +150,7 @@ fn shorten(start: usize, weights: &[f64], intake: f64) -> Range<usize> {
 }
 
 /// An estimate, which assumes that the rows were written at an even rate.
-fn expired_bytes(run: &RunShape, settings: TreeSettings, now: Timestamp) -> f64 {
+fn expired_bytes(run: &RunShape, settings: &TreeSettings, now: Timestamp) -> f64 {
     if !settings.all_expired(run.oldest, now) {
         return 0.0;
     }

@@ -21,7 +21,7 @@ use crate::constants::{
     TARGET_RUNS,
 };
 use crate::error::Error;
-use crate::format::{FlushId, MAX_RUNS, PartitionMeta, SstId};
+use crate::format::{FlushId, MAX_RUNS, PartitionMeta, SstId, TreeSettings};
 use crate::manifest::{ManifestWriter, Upcoming};
 use crate::resources::{Counter, GaugeGuard};
 use crate::sst::Sst;
@@ -159,7 +159,7 @@ impl CompactionScheduler {
             ..run.shape
         });
         let shapes = Vec::from_iter(older.iter().map(|run| run.shape).chain([flush]));
-        let choice = picker::choose(&shapes, busy, meta.tree_settings(), now, &state.stats);
+        let choice = picker::choose(&shapes, busy, &settings_of(runs, meta), now, &state.stats);
         let resources = &self.manifest.io.resources;
         let is_quick = |due: &&[Arc<Run>]| {
             let is_at_hand = match resources.disk {
@@ -193,9 +193,10 @@ impl CompactionScheduler {
         let shapes: Vec<_> = version.runs.iter().map(|run| run.shape).collect();
         state.stats.is_filling = meta.is_filling();
         state.stats.skipped_rows += io.stats.skipped_tombstones.take();
+        let settings = settings_of(&version.runs, meta);
         loop {
             let busy = state.busy(&version.runs);
-            let (settings, now, stats) = (meta.tree_settings(), meta.stream_time, &state.stats);
+            let (settings, now, stats) = (&settings, meta.stream_time, &state.stats);
             let reclaim = |threshold: Option<ReclaimThreshold>| {
                 picker::reclaim(&shapes, settings, now, stats, threshold.filter(|_| busy == 0)?)
             };
@@ -372,4 +373,10 @@ fn replace(base: &Version, inputs: &[Arc<Run>], compacted: Option<Arc<Run>>) -> 
     let replaced = runs.splice(start..start + inputs.len(), compacted);
     assert!(replaced.zip(inputs).all(|(run, input)| Arc::ptr_eq(&run, input)));
     Some(Version { purged, ..base.next(base.meta.clone(), runs) })
+}
+
+/// Those by which the picker judges `runs`.
+fn settings_of(runs: &[Arc<Run>], meta: &PartitionMeta) -> TreeSettings {
+    let files = runs.iter().flat_map(|run| &run.files);
+    meta.tree_settings().narrowed(files.flat_map(|file| file.meta.members().tags()))
 }

@@ -8,8 +8,8 @@ use super::fuse_filter::{Filter, StoredFilter};
 #[derive(Clone, Copy)]
 pub struct FilterPlan {
     pub prefix: Prefix,
-    /// How many tags follow the prefix, in a family.
-    pub members: usize,
+    /// A tag follows the prefix.
+    pub is_family: bool,
     /// The store has declared no prefix. It may be read by gets alone, so their filter is the main one.
     pub is_guessed: bool,
     /// Of the main filter. A second one has the fewest that a file may have.

@@ -16,7 +16,7 @@ pub struct PartitionMeta {
     pub store_id: u64,
     /// The partition was dropped: this is its tombstone.
     pub dropped: bool,
-    /// Only in a tombstone: the [`Settings::members_id`] under which its changelog was written, if that is known.
+    /// The [`Settings::members_id`] under which the changelog was written before the last drop, if that is known.
     pub dropped_members_id: Option<u64>,
     /// The owner's epoch.
     pub epoch: Epoch,
@@ -104,7 +104,7 @@ impl PartitionMeta {
             log_epoch: _,
             owned: _,
             changelog: _,
-            settings: Settings { retention_ms: _, prefix: _, family },
+            settings: Settings { retention_ms: _, prefix: _, ref family },
             offset: _,
             log_start: _,
             // An earlier release drops it. The store then counts as whole only from its `log_start`.
@@ -127,7 +127,7 @@ impl PartitionMeta {
             has_streams_rows,
             ref topology,
         } = *self;
-        if !family.is_none() {
+        if family.is_some() {
             return Format::V4;
         }
         if catch_up_end > Offset::ZERO || !topology.is_empty() {
@@ -146,7 +146,7 @@ impl PartitionMeta {
 
     /// Its settings, as a description has them.
     pub fn wire_settings(&self) -> wire::Settings {
-        wire::Settings { without_log: self.without_log, ..self.settings.into() }
+        wire::Settings { without_log: self.without_log, ..(&self.settings).into() }
     }
 
     /// The `expired_before` of this state under another retention.
@@ -155,7 +155,7 @@ impl PartitionMeta {
     }
 
     pub(crate) fn tree_settings(&self) -> TreeSettings {
-        TreeSettings { store: self.settings, expired_before: self.expired_before }
+        TreeSettings { store: self.settings.clone(), expired_before: self.expired_before }
     }
 
     /// See [`PartitionMeta::ready_at`].

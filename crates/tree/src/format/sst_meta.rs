@@ -1,13 +1,11 @@
 use std::fmt;
 use std::ops::Range;
 
-use tidemark_protocol::{Generation, Prefix, Timestamp};
+use tidemark_protocol::{Generation, Prefix, Tag, Timestamp};
 
 use super::abbreviated_key;
+use super::file_members::FileMembers;
 use super::tree_settings::TreeSettings;
-
-/// The bounds of no suffixes at all.
-pub const NO_SUFFIXES: [u64; 2] = [u64::MAX, 0];
 
 /// A file's name within its partition. It is never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -90,10 +88,9 @@ pub struct SstMeta {
     /// The stored size of its largest row, if that is too large to share a block. Older SSTs have 0.
     #[prost(uint32, tag = 15)]
     pub largest_row_bytes: u32,
-    /// Only in a family. For each tag, the lowest and the highest [`abbreviated_key::suffix`] after it. A tag
-    /// without rows has [`NO_SUFFIXES`].
+    /// Only in a family: see [`FileMembers`].
     #[prost(uint64, repeated, tag = 24)]
-    pub member_suffixes: Vec<u64>,
+    pub members: Vec<u64>,
 }
 
 impl SstMeta {
@@ -134,6 +131,10 @@ impl SstMeta {
         Prefix::from_fields(self.prefix_bytes, self.escaped_prefix)
     }
 
+    pub(crate) fn members(&self) -> FileMembers<'_> {
+        FileMembers::new(&self.members)
+    }
+
     pub fn prefix_of<'a>(&self, key: &'a [u8]) -> Option<&'a [u8]> {
         self.prefix().of(key)
     }
@@ -142,11 +143,10 @@ impl SstMeta {
         let is_within = |[lowest, highest]: [u64; 2], start| {
             (lowest..=highest).contains(&abbreviated_key::suffix(key, start))
         };
-        let members = self.member_suffixes.as_chunks().0;
         let fits = |prefix: &[u8]| {
-            let member = key.get(prefix.len()).and_then(|&tag| members.get(usize::from(tag)));
+            let member = Tag::in_key(key, prefix.len()).map(|tag| self.members().suffixes(tag));
             is_within([self.lowest_suffix, self.highest_suffix], prefix.len())
-                && member.is_none_or(|&bounds| is_within(bounds, prefix.len() + 1))
+                && member.is_none_or(|bounds| is_within(bounds, prefix.len() + Tag::BYTES))
         };
         self.prefix_of(key).is_none_or(fits)
             && (&self.first[..]..=&self.last[..]).contains(&abbreviated_key::clip(key))
@@ -154,7 +154,7 @@ impl SstMeta {
 
     /// Whether every row has expired. Stream time never falls, so whatever these rows hide in older
     /// runs has expired too, and the file can be ignored.
-    pub fn expired(&self, settings: TreeSettings, now: Timestamp) -> bool {
-        settings.all_expired(Timestamp(self.newest), now)
+    pub fn expired(&self, settings: &TreeSettings, now: Timestamp) -> bool {
+        self.members().tags().all(|tag| Timestamp(self.newest) < settings.oldest_live_of(tag, now))
     }
 }

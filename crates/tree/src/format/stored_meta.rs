@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use prost::Message;
 use tidemark_protocol::{
-    Ceiling, ChangelogId, Epoch, Incarnation, LogEpoch, Offset, Settings, SnapshotId, Timestamp,
-    wire,
+    Ceiling, ChangelogId, Epoch, Family, Incarnation, LogEpoch, Offset, Settings, SnapshotId,
+    Timestamp, wire,
 };
 
 use super::manifest::MALFORMED;
@@ -73,8 +73,9 @@ pub(super) struct StoredMeta {
     copied_back_at: u64,
     #[prost(uint64, tag = 33)]
     catch_up_end: u64,
-    #[prost(message, optional, tag = 40)]
-    family: Option<wire::Family>,
+    /// A [`wire::Family`]. It is decoded only if it is short, since nobody has counted its members.
+    #[prost(bytes = "vec", optional, tag = 40)]
+    family: Option<Vec<u8>>,
     #[prost(uint64, optional, tag = 41)]
     dropped_members_id: Option<u64>,
 }
@@ -94,7 +95,7 @@ impl StoredMeta {
             retention_ms: meta.settings.retention_ms,
             prefix_bytes,
             escaped_prefix,
-            family: meta.settings.family.to_wire(),
+            family: meta.settings.family.as_ref().map(|it| it.to_wire().encode_to_vec()),
             offset: meta.offset.0,
             log_start: meta.log_start.0,
             covered_from: meta.covered_from.map(|offset| offset.0),
@@ -133,7 +134,7 @@ impl StoredMeta {
                 prefix_bytes: self.prefix_bytes,
                 escaped_prefix: self.escaped_prefix,
                 without_log: self.without_log,
-                family: self.family,
+                family: self.family.as_deref().map(parse_family).transpose()?,
             })
             .map_err(|_| MALFORMED)?,
             offset: Offset(self.offset),
@@ -159,4 +160,10 @@ impl StoredMeta {
             last_snapshot: SnapshotId::new(self.last_snapshot),
         })
     }
+}
+
+fn parse_family(bytes: &[u8]) -> Result<wire::Family, Problem> {
+    const MAX_MEMBER_BYTES: usize = 32;
+    let is_short = bytes.len() <= Family::MAX_MEMBERS * MAX_MEMBER_BYTES;
+    is_short.then(|| wire::Family::decode(bytes).ok()).flatten().ok_or(MALFORMED)
 }

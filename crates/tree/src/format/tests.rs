@@ -18,7 +18,7 @@ fn file() -> BuiltSst {
         SstId { generation: Generation(1), nonce: 2 },
         FilterPlan {
             prefix: Prefix::Bytes(7),
-            members: 2,
+            is_family: true,
             is_guessed: false,
             bits: 11,
             keys_are_spare: true,

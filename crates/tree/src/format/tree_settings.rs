@@ -2,10 +2,10 @@
 
 use std::ops::Deref;
 
-use tidemark_protocol::{Settings, Timestamp};
+use tidemark_protocol::{Member, Settings, Tag, Timestamp, longest_retention_ms};
 
 /// [`Settings`], and what has expired under an earlier retention.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct TreeSettings {
     pub store: Settings,
     /// See [`PartitionMeta::expired_before`](super::PartitionMeta::expired_before).
@@ -27,14 +27,36 @@ impl TreeSettings {
 
     /// The same, for a row of some key.
     pub fn any_expired(&self, written: Timestamp, now: Timestamp) -> bool {
-        written < self.expired_before
-            || Settings::outlived(self.shortest_retention_ms(), written, now)
+        written < self.oldest_live(now)
+            || self.members().iter().any(|member| written < member.oldest_live(now))
     }
 
     /// The earliest time of writing at which not [all rows have expired](TreeSettings::all_expired) at `now`.
     pub fn oldest_live(&self, now: Timestamp) -> Timestamp {
         let last_expired = now.0.checked_sub(self.retention_ms).filter(|_| self.retention_ms != 0);
         self.expired_before.max(Timestamp(last_expired.map_or(0, |time| time + 1)))
+    }
+
+    /// The same for the rows with one `tag`, if that is given.
+    pub fn oldest_live_of(&self, tag: Option<Tag>, now: Timestamp) -> Timestamp {
+        match self.member(tag) {
+            Some(member) => member.oldest_live(now).max(self.expired_before),
+            None => self.oldest_live(now),
+        }
+    }
+
+    /// For files that have only these `tags`. A family may have members without rows, and an open one always may.
+    pub fn narrowed(mut self, tags: impl Iterator<Item = Option<Tag>>) -> Self {
+        if self.family.is_some() {
+            let retention_ms =
+                |tag| self.member(tag).map_or(self.retention_ms, |it| it.retention_ms);
+            self.store.retention_ms = longest_retention_ms(tags.map(retention_ms));
+        }
+        self
+    }
+
+    fn member(&self, tag: Option<Tag>) -> Option<&Member> {
+        self.family.as_ref()?.member(tag?)
     }
 }
 

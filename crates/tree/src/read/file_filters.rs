@@ -16,7 +16,7 @@ impl View {
         let (meta, settings) = (self.meta(), self.version.settings());
         let memory = ReadMemory::new(&self.version.io.resources.reads);
         let _loan = memory.allowance(true).borrow(2 * FILTER_PAGE_BYTES as u64).await?;
-        let is_live = |file: &&SstMeta| !file.expired(settings, meta.stream_time);
+        let is_live = |file: &&SstMeta| !file.expired(&settings, meta.stream_time);
         let mut files = Vec::from_iter(self.version.files().map(|it| &it.meta).filter(is_live));
         files.sort_unstable_by(|a, b| a.first.cmp(&b.first));
         let (mut total_bytes, mut end) = (0, None);

@@ -1,7 +1,7 @@
 //! Looks a key up: in the unflushed batches, the row cache, and then the runs that may have it.
 
 use bytes::Bytes;
-use tidemark_protocol::Record;
+use tidemark_protocol::{Record, Tag};
 
 use super::buffer::{HeldBlock, hold};
 use super::load::Load;
@@ -145,10 +145,10 @@ impl<'a> Get<'a> {
     /// The block of `file` to look in, unless the file is ruled out.
     fn block(&self, file: &'a TableFile) -> Result<Option<(HeldBlock, Loan)>, Load<'a>> {
         let GetQuery { source, key, .. } = self.query;
-        let (prefix, tag) = (file.prefix.of(key), source.settings.family.tag_of(file.prefix, key));
+        let (prefix, tag) = (file.prefix.of(key), source.settings.tag_of(key));
         let is_outside = |prefix: &[u8]| {
             let [lowest, highest] = file.suffixes(tag);
-            let start = prefix.len() + usize::from(tag.is_some());
+            let start = prefix.len() + tag.map_or(0, |_| Tag::BYTES);
             !(lowest..=highest).contains(&abbreviated_key::suffix(key, start))
         };
         if source.has_expired(file) || prefix.is_some_and(is_outside) {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tidemark_protocol::{CLIPPED_KEY_BYTES, Direction, KeyRangeRef, RangeRef};
+use tidemark_protocol::{CLIPPED_KEY_BYTES, Direction, KeyRangeRef, RangeRef, Tag};
 
 use super::source::Source;
 use crate::format::abbreviated_key;
@@ -26,7 +26,7 @@ pub struct RangeQuery<'a> {
 struct SharedPrefix {
     hash: u64,
     /// Set if the range stays within one member of a family.
-    tag: Option<u8>,
+    tag: Option<Tag>,
     /// With that tag.
     len: usize,
     /// The bounds of [`abbreviated_key::suffix`] within the range.
@@ -38,9 +38,9 @@ impl<'a> RangeQuery<'a> {
         let RangeRef { keys, direction, limit: max_rows } = range;
         let prefix = source.prefix.of_range(keys).map(|prefix| {
             let hash = abbreviated_key::hash(prefix);
-            let tag = (source.settings.family.tag_of(source.prefix, keys.start))
+            let tag = (source.settings.tag_of(keys.start))
                 .filter(|_| source.settings.range_prefix().of_range(keys).is_some());
-            let len = prefix.len() + usize::from(tag.is_some());
+            let len = prefix.len() + tag.map_or(0, |_| Tag::BYTES);
             let end = keys.end.filter(|end| end.starts_with(&keys.start[..len]));
             let highest = end.map_or(u64::MAX, |end| abbreviated_key::suffix(end, len));
             let suffixes = [abbreviated_key::suffix(keys.start, len), highest];

@@ -1,7 +1,9 @@
 //! Where a version has no rows, as its manifest alone shows. What a flush writes there is known without a read.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use bytes::Bytes;
-use tidemark_protocol::{KeyRange, Settings};
+use tidemark_protocol::{KeyRange, Settings, Tag};
 
 use crate::format::{FlushId, SstMeta, abbreviated_key};
 use crate::version::Version;
@@ -12,9 +14,9 @@ pub struct FlushBase {
     /// From this key on it has no rows.
     pub(super) empty_from: Option<Bytes>,
     settings: Settings,
-    /// The highest suffix after a prefix and its tag, for each member of a family or else for the store. It is
+    /// The highest suffix after a prefix and its tag, for each tag that a file lists or else for the store. It is
     /// `u64::MAX` if some file does not say.
-    highest_suffixes: Vec<u64>,
+    highest_suffixes: BTreeMap<Option<Tag>, u64>,
 }
 
 impl FlushBase {
@@ -24,22 +26,22 @@ impl FlushBase {
         let mut ends = lasts.map(|file| KeyRange::prefix(&file.meta.last).end);
         let empty_from = ends.try_fold(Bytes::new(), |highest, end| Some(highest.max(end?)));
         let settings = version.settings().store;
-        let highest_in = |file: &SstMeta, tag: usize| match settings.family.is_none() {
-            _ if file.prefix() != settings.prefix => u64::MAX,
-            true => file.highest_suffix,
-            false => file.member_suffixes.as_chunks().0.get(tag).map_or(u64::MAX, |&[_, it]| it),
+        let highest_in = |file: &SstMeta, tag: Option<Tag>| match file.prefix() == settings.prefix {
+            true => tag.map_or(file.highest_suffix, |tag| file.members().suffixes(tag)[1]),
+            false => u64::MAX,
         };
         let highest = |tag| version.files().map(|it| highest_in(&it.meta, tag)).max().unwrap_or(0);
-        let tags = 0..settings.family.retentions_ms().len().max(1);
-        let highest_suffixes = tags.map(highest).collect();
+        let listed = version.files().flat_map(|file| file.meta.members().tags());
+        let declared = settings.members().iter().map(|member| Some(member.tag));
+        let tags = BTreeSet::from_iter(listed.chain(declared).chain([None]));
+        let highest_suffixes = tags.into_iter().map(|tag| (tag, highest(tag))).collect();
         Self { flush_id: version.flush_id, empty_from, settings, highest_suffixes }
     }
 
     /// If `key` is above all rows of its prefix, the keys from it to that prefix's end.
     pub(super) fn appended_range(&self, key: &[u8]) -> Option<KeyRange> {
         let prefix = self.settings.range_prefix().of(key)?;
-        let tag = if self.settings.family.is_none() { 0 } else { *prefix.last()? };
-        let highest = *self.highest_suffixes.get(usize::from(tag))?;
+        let highest = *self.highest_suffixes.get(&self.settings.tag_of(key))?;
         (abbreviated_key::suffix(key, prefix.len()) > highest)
             .then(|| KeyRange { start: Bytes::copy_from_slice(key), ..KeyRange::prefix(prefix) })
     }

@@ -225,7 +225,7 @@ impl Selection {
     }
 
     async fn give_to(self, version: &SuperVersion) -> bool {
-        let is_family = !version.settings().family.is_none();
+        let is_family = version.settings().family.is_some();
         for keys in self.known_ranges() {
             let rows = Vec::from_iter(self.rows_in(&keys).filter_map(|(key, row)| {
                 let (value, written) = row.as_ref()?;

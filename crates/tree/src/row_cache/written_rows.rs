@@ -42,7 +42,7 @@ pub(super) async fn prepare_for_writes(
         let is_overwritten =
             |run: &Arc<Run>| run.shape.replaced_rows > run.shape.rows / OVERWRITTEN_PART;
         // One member's appends would hide another's overwrites.
-        !version.settings().family.is_none() || version.runs.iter().any(is_overwritten)
+        version.settings().family.is_some() || version.runs.iter().any(is_overwritten)
     } else {
         // A young run has the new rows in far less memory. Overwrites are kept, since they show what is hot.
         let has_them = |run: &Arc<Run>| run.is_in_memory() && run.shape.replaced_rows == 0;

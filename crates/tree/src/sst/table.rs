@@ -9,12 +9,12 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidemark_env::Prefetches;
-use tidemark_protocol::{KeyRangeRef, Prefix, Timestamp};
+use tidemark_protocol::{KeyRangeRef, Prefix, Tag, Timestamp};
 
 use super::{LoadedIndex, PartitionIo, Sst};
 use crate::constants::MAX_PREFETCHED_TABLE_FILES;
 use crate::error::Error;
-use crate::format::{Filter, Index, MAX_RUNS, abbreviated_key};
+use crate::format::{FileMembers, Filter, Index, MAX_RUNS, abbreviated_key};
 use crate::resources::Priority;
 
 /// Keeps a version's table from its first read until an index or a filter is evicted or reloaded.
@@ -43,7 +43,7 @@ pub struct TableFile {
     /// The [`abbreviated_key::lead`] of its first key and of its last.
     leads: [u128; 2],
     suffixes: [u64; 2],
-    member_suffixes: Box<[[u64; 2]]>,
+    members: Box<[u64]>,
     pub newest: Timestamp,
     pub prefix: Prefix,
     loaded: OnceLock<Loaded>,
@@ -187,7 +187,7 @@ impl TableFile {
         Self {
             leads: [&meta.first, &meta.last].map(|key| abbreviated_key::lead(key)),
             suffixes: [meta.lowest_suffix, meta.highest_suffix],
-            member_suffixes: meta.member_suffixes.as_chunks().0.into(),
+            members: meta.members[..].into(),
             newest: Timestamp(meta.newest),
             prefix: meta.prefix(),
             loaded: OnceLock::new(),
@@ -197,9 +197,8 @@ impl TableFile {
 
     /// The lowest and the highest [`abbreviated_key::suffix`] after its prefixes, or after a family's `tag`.
     #[inline]
-    pub fn suffixes(&self, tag: Option<u8>) -> [u64; 2] {
-        let Some(tag) = tag else { return self.suffixes };
-        self.member_suffixes.get(usize::from(tag)).copied().unwrap_or([0, u64::MAX])
+    pub fn suffixes(&self, tag: Option<Tag>) -> [u64; 2] {
+        tag.map_or(self.suffixes, |tag| FileMembers::new(&self.members).suffixes(tag))
     }
 
     /// Whether all its keys are certainly below `key`.

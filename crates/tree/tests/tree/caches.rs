@@ -160,12 +160,12 @@ async fn escaped_prefixes_survive_in_the_manifest_and_spare_the_runs_that_lack_t
         let keys = (run..30).step_by(3).map(|length| [prefix(length), vec![5]].concat());
         let batch =
             writer.batch(records(keys.map(|key| (key, Some(value(1)), 0))), Timestamp::ZERO);
-        writer.publish(vec![batch], head(settings)).await.unwrap();
+        writer.publish(vec![batch], head(settings.clone())).await.unwrap();
     }
     let node = world.node(&Config::default(), None);
     let view = node.refresh().await;
     world.settle().await;
-    assert_eq!((view.meta().settings, view.runs()), (settings, 3));
+    assert_eq!((view.meta().settings.clone(), view.runs()), (settings, 3));
     let range = KeyRange::prefix(&prefix(10));
     let page = view.page(&range, Direction::Forward, 10, usize::MAX).await.unwrap();
     assert_eq!((page.rows.len(), node.metric("miss_gets")), (1, 1));

@@ -287,7 +287,7 @@ async fn ranges_over_expired_rows_bring_on_a_purge() {
     let settings = Settings::new(20_000, Prefix::NONE);
     for (times, now) in [(0..20_000, 19_999), (0..0, 24_999)] {
         let batch = records(times.map(|time| (key(time).into(), Some(value(time)), time)));
-        let head = PartitionMeta { stream_time: Timestamp(now), ..head(settings) };
+        let head = PartitionMeta { stream_time: Timestamp(now), ..head(settings.clone()) };
         writer.publish(vec![writer.batch(batch, Timestamp::ZERO)], head).await.unwrap();
     }
     for (reads, rows) in [(2, 20_000), (20, 15_000)] {

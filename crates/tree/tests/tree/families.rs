@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_protocol::{
-    Direction, Family, KeyRange, Prefix, QueryRef, RangeRef, Settings, Timestamp,
+    Direction, Family, KeyRange, Member, Prefix, QueryRef, RangeRef, Settings, Tag, Timestamp,
 };
 use tidemark_tree::{Config, PartitionMeta, Row, Writer};
 
@@ -13,11 +13,11 @@ use crate::world::{Disk, Node, Update, World, all_rows, head, key, records, valu
 
 const CARDS: u64 = 500;
 const RETENTION_MS: u64 = 1000;
-const EVENT: u8 = 0;
-const PROFILE: u8 = 1;
+const EVENT: Tag = Tag(0);
+const PROFILE: Tag = Tag(2);
 
-fn member_key(card: u64, tag: u8) -> Vec<u8> {
-    [&key(card)[..], &[tag]].concat()
+fn member_key(card: u64, tag: Tag) -> Vec<u8> {
+    [&key(card)[..], &tag.bytes()].concat()
 }
 
 fn event(card: u64, time_ms: u64) -> Update {
@@ -29,7 +29,8 @@ fn profile(card: u64, time_ms: u64) -> Update {
 }
 
 async fn publish(writer: &Writer, updates: Vec<Update>) {
-    let family = Family::new([("history", RETENTION_MS), ("profile", 0)]).unwrap();
+    let family =
+        Family::new([Member::new(EVENT, RETENTION_MS), Member::new(PROFILE, 0)], false).unwrap();
     let settings = Settings::of_family(Prefix::Bytes(8), family).unwrap();
     let stream_time = Timestamp(updates.iter().map(|update| update.2).max().unwrap());
     let batch = writer.batch(records(updates), Timestamp::ZERO);

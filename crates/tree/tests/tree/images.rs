@@ -50,7 +50,7 @@ async fn one_get_gives_a_successor_the_hot_rows_as_the_last_flush_has_changed_de
             let changes = Vec::from_iter(numbers.into_iter().map(&mut change));
             model.extend(changes.iter().map(|(number, row)| (*number, (row.clone(), now))));
             let updates = changes.into_iter().map(|(number, row)| (key(number).into(), row, now));
-            flush(&world, &writer, settings, updates.collect()).await;
+            flush(&world, &writer, settings.clone(), updates.collect()).await;
             let live = |number| {
                 let is_live = |(_, at): &&(_, u64)| at + settings.retention_ms > now;
                 model.get(&number).filter(is_live).and_then(|it| it.0.clone())
@@ -94,15 +94,20 @@ async fn nor_do_the_newest_rows_of_prefixes_that_were_appended_to() {
     let settings = Settings { prefix: Prefix::Bytes(8), ..Settings::default() };
     let event = |card: u64, time: u64| ([key(card), key(time)].concat(), Some(value(time)), 0);
     let old = world.node(&cold(), None).claim().await;
-    flush(&world, &old, settings, (0..ROWS).map(|card| event(card, 50 * (card % 2))).collect())
-        .await;
+    flush(
+        &world,
+        &old,
+        settings.clone(),
+        (0..ROWS).map(|card| event(card, 50 * (card % 2))).collect(),
+    )
+    .await;
     let node = world.node(&cold(), None);
     let (writer, cards) = (node.claim().await, || (0..ROWS).step_by(201));
     for time in 45..65 {
         flush(
             &world,
             &writer,
-            settings,
+            settings.clone(),
             cards().filter(|_| time != 50).map(|card| event(card, time)).collect(),
         )
         .await;

@@ -186,7 +186,7 @@ fn any_key(random: &mut Rng) -> Vec<u8> {
 
 impl Model {
     fn live_rows(&self, range: &KeyRange) -> Vec<Row> {
-        let PartitionMeta { settings, stream_time, .. } = self.meta;
+        let PartitionMeta { ref settings, stream_time, .. } = self.meta;
         let rows = self.rows.iter().filter(|(key, _)| range.contains(key));
         let rows = rows.filter(|(key, (_, written))| !settings.expired(key, *written, stream_time));
         let row = |(key, (value, written)): (&Vec<u8>, &(Vec<u8>, Timestamp))| Row {

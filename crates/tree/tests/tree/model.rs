@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use tidemark_protocol::{Direction, Family, KeyRange, Offset, Prefix, Settings, Timestamp, wire};
+use tidemark_protocol::{
+    Direction, Family, KeyRange, Member, Offset, Prefix, Settings, Tag, Timestamp, wire,
+};
 use tidemark_tree::{Config, Error, PartitionMeta, Row, UnflushedBatch, View, Warmth, Writer};
 
 use crate::world::{Disk, Node, Update, World, head, records};
@@ -29,7 +31,8 @@ impl Model {
     }
 
     fn is_live(&self, row: &Row) -> bool {
-        !self.head.settings.expired(&row.key, row.written, self.head.stream_time)
+        let retention_ms = self.head.settings.retention_ms_of(&row.key);
+        !Settings::outlived(retention_ms, row.written, self.head.stream_time)
     }
 
     fn check_bounds(&self, bounds: &wire::FileBounds) {
@@ -49,6 +52,12 @@ impl Model {
             Direction::Reverse => rows.rev().cloned().collect(),
         }
     }
+}
+
+/// Only a partition without a log may be an open family.
+fn head_of(settings: Settings) -> PartitionMeta {
+    let without_log = settings.family.as_ref().is_some_and(Family::is_open);
+    PartitionMeta { without_log, ..head(settings) }
 }
 
 /// Draws keys that collide often, and that share prefixes and long stems.
@@ -74,14 +83,28 @@ impl Dice {
         let length =
             if self.windowed { 2 * usize::from(!self.escaped) } else { self.rng.usize(..6) };
         key.extend((0..length).map(|_| [0, 1, 7, 255][self.rng.usize(..4)]));
-        if self.tagged && self.windowed {
-            key.push(self.rng.u8(..4));
+        if let Some(prefix) =
+            self.prefix().of(&key).filter(|_| self.tagged && self.rng.u8(..20) > 0)
+        {
+            let (end, tags) = (prefix.len(), self.pick(&[4, 4, 4, 40]));
+            key.splice(end..end, Tag(self.rng.u32(..tags)).bytes());
         }
         if self.windowed {
             let back = if self.rng.bool() { 5 } else { 500 };
             key.extend(now.saturating_sub(self.rng.u64(..back)).to_be_bytes());
         }
         key
+    }
+
+    /// That of a family.
+    fn prefix(&self) -> Prefix {
+        Prefix::from_fields(self.stem.len() as u32 + 2, self.escaped)
+    }
+
+    fn family(&mut self, is_open: bool) -> Family {
+        let tags = 0..self.rng.u32(2..5);
+        let members = tags.map(|tag| Member::new(Tag(tag), self.pick(&[0, 60, 400, 1500])));
+        Family::new(members, is_open).unwrap()
     }
 
     fn update(&mut self, now: u64) -> Update {
@@ -96,7 +119,7 @@ impl Dice {
         let prefix = Prefix::Escaped.of(&a).filter(|_| self.escaped);
         let prefix = prefix.unwrap_or(&a[..a.len().min(self.stem.len() + 2)]);
         let has_tag = self.tagged && self.rng.bool();
-        let prefix = &a[..a.len().min(prefix.len() + usize::from(has_tag))];
+        let prefix = &a[..a.len().min(prefix.len() + usize::from(has_tag) * Tag::BYTES)];
         match self.rng.u8(..8) {
             0 => KeyRange::all(),
             1 => KeyRange { start: a.into(), end: None },
@@ -187,11 +210,10 @@ impl History {
         let standby = world.node(&config, Some(Disk::new(1 << 30)));
         let mut settings = Settings::new(retention_ms, prefix);
         if tagged {
-            let members = ["a", "b", "c"].map(|name| (name, dice.pick(&[0, 60, 400, 1500])));
-            let prefix = Prefix::from_fields(dice.stem.len() as u32 + 2, escaped);
-            settings = Settings::of_family(prefix, Family::new(members).unwrap()).unwrap();
+            settings =
+                Settings::of_family(dice.prefix(), dice.family(seed.is_multiple_of(2))).unwrap();
         }
-        let model = Model { head: head(settings), ..Model::default() };
+        let model = Model { head: head_of(settings), ..Model::default() };
         writer.publish(Vec::new(), model.head.clone()).await.unwrap();
         let (applied, durable, batches, zombies) = (model.clone(), model, Vec::new(), Vec::new());
         Self {
@@ -226,6 +248,7 @@ impl History {
             82..85 => self.old = Some((self.writer.view().unwrap(), self.durable.clone())),
             85..92 => self.follow().await,
             92 if self.dice.rng.u8(..4) == 0 => self.make_anew().await,
+            93..96 if self.dice.tagged => self.change_retentions().await,
             _ => self.world.env.sleep(Duration::from_millis(self.dice.rng.u64(..3000))).await,
         }
         if self.dice.rng.bool() {
@@ -248,13 +271,28 @@ impl History {
         self.durable = self.applied.clone();
     }
 
+    /// As the open of an open family at a snapshot does.
+    async fn change_retentions(&mut self) {
+        let PartitionMeta { settings, stream_time, .. } = self.applied.head.clone();
+        let Some(former) = settings.family.filter(Family::is_open) else { return };
+        let family = self.dice.family(true).after(&former, stream_time).unwrap();
+        let before = self.applied.clone();
+        self.applied.rows.retain(|_, row| before.is_live(row));
+        self.applied.head.settings.family = Some(family);
+        self.publish().await;
+    }
+
     async fn make_anew(&mut self) {
         if self.dice.rng.bool() {
             let tombstone = PartitionMeta { dropped: true, ..self.durable.head.clone() };
             self.writer.publish(Vec::new(), tombstone).await.unwrap();
         }
         let incarnation = self.durable.head.incarnation.next();
-        let head = PartitionMeta { incarnation, ..head(self.durable.head.settings) };
+        let mut head = PartitionMeta { incarnation, ..head_of(self.durable.head.settings.clone()) };
+        head.settings.family = head.settings.family.map(|it| match it.is_open() {
+            true => self.dice.family(true),
+            false => it,
+        });
         (self.applied, self.batches) = (Model { head, ..Model::default() }, Vec::new());
         self.write();
         self.publish().await;

@@ -214,7 +214,7 @@ async fn waves_and_reads(events_per_run: u64, limit: usize, disk_has_room: bool)
     for run in 0..5 {
         let events = (run * rows..(run + 1) * rows).map(|time| (event(time), Some(vec![1]), 0));
         let batch = writer.batch(records(events), Timestamp::ZERO);
-        writer.publish(vec![batch], head(settings)).await.unwrap();
+        writer.publish(vec![batch], head(settings.clone())).await.unwrap();
     }
     let node = world.node(&Config::default(), Some(disk.clone()));
     assert_eq!(node.refresh().await.runs(), 5);

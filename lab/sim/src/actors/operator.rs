@@ -33,7 +33,8 @@ impl Operator {
     pub(crate) async fn rebuild(&self, world: &Arc<World>, partition: Partition) {
         world.note(format_args!("the operator rebuilds {}", partition.id()));
         world.facts.of(partition).dropped = true;
-        let ((process, client), settings) = (self.desk(), world.plan.stores[partition.store]);
+        let ((process, client), settings) =
+            (self.desk(), world.plan.stores[partition.store].clone());
         let log = LogClient::new(world.clone(), process);
         match client.rebuild(&partition.id(), &log, Some(settings), None).await {
             Ok(_) if world.log.start(partition) > Offset::ZERO => {
@@ -145,7 +146,7 @@ async fn read(
     let reader = client.reader(partition.id(), at_least, rng.millis(0..2_000));
     let (offset, results) = random_read(world, &reader, store.0).await?;
     world.trace.count("external read");
-    let (id, settings) = (partition.id(), world.plan.stores[store.0]);
+    let (id, settings) = (partition.id(), world.plan.stores[store.0].clone());
     if offset < at_least || offset > world.log.end(partition) {
         world.violate("external read at a wrong offset", format!("{id}: {offset} for {at_least}"));
     }

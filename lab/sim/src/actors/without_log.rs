@@ -78,7 +78,7 @@ fn choose_start(
     // This job has no family, whose retentions could not change.
     let Settings { retention_ms, prefix, .. } = world.plan.stores[store];
     let mut settings = Settings::new(retention_ms, prefix);
-    let empty = || History::default().state(Default::default(), settings);
+    let empty = || History::default().state(Default::default(), settings.clone());
     let mut state = snapshot.map_or_else(empty, |id| facts.expected[&id].clone());
     if rng.one_in(3) {
         let retention_ms = rng.pick(&RETENTIONS_MS);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidemark_client::{Answer, Query, Range, Row};
-use tidemark_protocol::{Direction, Offset, Record, Settings, Timestamp};
+use tidemark_protocol::{Direction, Offset, Record, Settings, Tag, Timestamp};
 
 /// A record that owns its bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,7 +66,11 @@ impl History {
             rows: self.versions.iter().filter_map(row).collect(),
             stream_time,
             retention_ms: settings.retention_ms,
-            member_retentions_ms: settings.family.retentions_ms().into(),
+            member_retentions_ms: settings
+                .members()
+                .iter()
+                .map(|it| (it.tag.bytes(), it.retention_ms))
+                .collect(),
             tag_at: settings.prefix.to_fields().0 as usize,
         }
     }
@@ -82,25 +86,26 @@ pub(crate) struct State {
     rows: BTreeMap<Bytes, Version>,
     pub(crate) stream_time: Timestamp,
     pub(crate) retention_ms: u64,
-    /// Of a family, by the byte of a key that is at `tag_at`. `retention_ms` then means nothing.
-    member_retentions_ms: Vec<u64>,
+    /// Of a family, by the bytes of a key that begin at `tag_at`. `retention_ms` then means nothing.
+    member_retentions_ms: BTreeMap<[u8; Tag::BYTES], u64>,
     tag_at: usize,
 }
 
 impl State {
     /// The key that the family has for one of a member's.
-    pub(crate) fn tagged(&self, key: &[u8], tag: u8) -> Bytes {
-        [&key[..self.tag_at], &[tag], &key[self.tag_at..]].concat().into()
+    pub(crate) fn tagged(&self, key: &[u8], tag: Tag) -> Bytes {
+        [&key[..self.tag_at], &tag.bytes(), &key[self.tag_at..]].concat().into()
     }
 
     /// One member of a family, as a store of its own.
-    pub(crate) fn member(&self, tag: u8) -> Self {
-        let own = self.rows.iter().filter(|(key, _)| key[self.tag_at] == tag);
-        let untagged = |key: &[u8]| [&key[..self.tag_at], &key[self.tag_at + 1..]].concat().into();
+    pub(crate) fn member(&self, tag: Tag) -> Self {
+        let own = self.rows.iter().filter(|(key, _)| key[self.tag_at..].starts_with(&tag.bytes()));
+        let untagged =
+            |key: &[u8]| [&key[..self.tag_at], &key[self.tag_at + Tag::BYTES..]].concat().into();
         Self {
             rows: own.map(|(key, row)| (untagged(key), row.clone())).collect(),
-            retention_ms: self.member_retentions_ms[usize::from(tag)],
-            member_retentions_ms: Vec::new(),
+            retention_ms: self.member_retentions_ms[&tag.bytes()],
+            member_retentions_ms: BTreeMap::new(),
             ..*self
         }
     }
@@ -141,9 +146,9 @@ impl State {
     }
 
     fn live(&self, key: &[u8], (value, written): &Version) -> Option<Bytes> {
-        let retention_ms = match &self.member_retentions_ms[..] {
-            [] => self.retention_ms,
-            members => members[usize::from(key[self.tag_at])],
+        let retention_ms = match self.member_retentions_ms.is_empty() {
+            true => self.retention_ms,
+            false => self.member_retentions_ms[&key[self.tag_at..][..Tag::BYTES]],
         };
         let expired = retention_ms != 0 && written.0 + retention_ms <= self.stream_time.0;
         if expired { None } else { value.clone() }

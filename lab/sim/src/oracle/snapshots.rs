@@ -206,7 +206,8 @@ fn note_label(world: &World, facts: &mut SnapshotFacts, path: &str, snapshot: &S
     };
     facts.expected.entry(snapshot.id).or_insert_with(|| {
         let (log, store) = (world.log.task(partition.task), partition.store);
-        let state_at = |offset| log.stores[store].history.state(offset, world.plan.stores[store]);
+        let state_at =
+            |offset| log.stores[store].history.state(offset, world.plan.stores[store].clone());
         let Some(cut) = label.cut.as_ref().filter(|cut| cut.obstacle.is_empty()) else {
             return state_at(snapshot.offset);
         };

@@ -399,7 +399,9 @@ async fn that_a_log_was_compacted_outlasts_a_drop_and_a_corrupt_manifest() {
     drop(task);
     world.log.state.lock().keeps_deletes = true;
     let settings = world.client.describe(&world.partition).await.unwrap().settings.map(Into::into);
-    let rebuild = async |max| world.client.rebuild(&world.partition, &log, settings, max).await;
+    let rebuild = async |max| {
+        world.client.rebuild(&world.partition, &log, Option::clone(&settings), max).await
+    };
     for is_corrupt in [false, true] {
         if is_corrupt {
             world.corrupt_manifest_and_spare().await;

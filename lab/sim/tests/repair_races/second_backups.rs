@@ -152,9 +152,9 @@ async fn a_backup_that_is_set_aside_outlasts_an_open_that_puts_a_predecessor_bac
         task.put(Store(0), &[1], b"value", Timestamp(1)).unwrap();
         task.commit(0).await.unwrap();
         drop(task);
-        client.drop_for_rebuild(partition, log, Some(settings), None).await.unwrap();
+        client.drop_for_rebuild(partition, log, Some(settings.clone()), None).await.unwrap();
         let extent = log.state.lock().extent();
-        let import = client.import(partition, settings, &extent, None).await.unwrap();
+        let import = client.import(partition, settings.clone(), &extent, None).await.unwrap();
         let first = world.storage.get(MANIFEST).await.unwrap().bytes;
         import.replay(log, &extent).await.unwrap();
         import.flush().await.unwrap();
@@ -168,7 +168,12 @@ async fn a_backup_that_is_set_aside_outlasts_an_open_that_puts_a_predecessor_bac
         world.copy_back(second.unwrap().bytes).await;
         if spare == Spare::Left {
             assert_eq!(client.refresh(partition).await.unwrap().durable, 2);
-            assert!(client.drop_for_rebuild(partition, log, Some(settings), None).await.is_err());
+            assert!(
+                client
+                    .drop_for_rebuild(partition, log, Some(settings.clone()), None)
+                    .await
+                    .is_err()
+            );
             return assert_keeps(&world, 2).await;
         }
         assert_eq!(client.refresh(partition).await.unwrap().durable, 0);

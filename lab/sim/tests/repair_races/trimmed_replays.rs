@@ -396,7 +396,7 @@ async fn a_rebuild_that_has_died_after_its_drop_can_be_run_again_without_setting
     let world = filled(true).await;
     let (partition, settings) =
         (&world.partition, Settings { retention_ms: 9, ..Settings::default() });
-    world.client.rebuild(partition, &world.log, Some(settings), None).await.unwrap();
+    world.client.rebuild(partition, &world.log, Some(settings.clone()), None).await.unwrap();
     world.client.drop_for_rebuild(partition, &world.log, None, None).await.unwrap();
     world.client.rebuild(partition, &world.log, None, None).await.unwrap();
     assert_eq!(world.client.describe(partition).await.unwrap().settings, Some(settings.into()));

@@ -131,7 +131,7 @@ impl FileFilters {
     }
 
     /// Prefetches what [`FileFilters::may_hold`] will read.
-    pub(super) fn prefetch(&self, key: &[u8], hash: u64, expiry: Expiry) {
+    pub(super) fn prefetch(&self, key: &[u8], hash: u64, expiry: Expiry<'_>) {
         self.for_each_candidate(key, expiry, |File { layout, fingerprints, .. }| {
             for slot in layout.slots_of(layout.mix(hash)) {
                 prefetch(fingerprints.get(slot).unwrap_or(&0));
@@ -140,7 +140,7 @@ impl FileFilters {
     }
 
     /// Whether a file may have a live row of `key`, whose hash is `hash`. All must be loaded.
-    pub(super) fn may_hold(&self, key: &[u8], hash: u64, expiry: Expiry) -> bool {
+    pub(super) fn may_hold(&self, key: &[u8], hash: u64, expiry: Expiry<'_>) -> bool {
         let mut passes = false;
         // It does not stop at the first, so that no probe waits for the one before.
         self.for_each_candidate(key, expiry, |File { layout, fingerprints, .. }| {
@@ -151,7 +151,7 @@ impl FileFilters {
 
     /// Visits the files whose bounds include `key`, and whose rows have not all expired.
     #[inline]
-    fn for_each_candidate(&self, key: &[u8], expiry: Expiry, mut visit: impl FnMut(&File)) {
+    fn for_each_candidate(&self, key: &[u8], expiry: Expiry<'_>, mut visit: impl FnMut(&File)) {
         let (lead, key, mut rest) = (lead(key), clip_key(key), &self.files[..]);
         let is_below =
             |it: &File| it.leads[1].cmp(&lead).then_with(|| (*it.listed.last).cmp(key)).is_lt();

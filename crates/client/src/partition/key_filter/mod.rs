@@ -142,7 +142,7 @@ impl KeyFilter {
         self.table.as_ref().inspect(|table| table.files.prefetch_files());
     }
 
-    pub(super) fn prefetch(&self, key: &[u8], expiry: Expiry) {
+    pub(super) fn prefetch(&self, key: &[u8], expiry: Expiry<'_>) {
         if let Some(table) = self.table.as_ref().filter(|it| it.is_whole && it.covers(key)) {
             let hash = key_hash(key);
             table.written.prefetch(hash);
@@ -157,7 +157,7 @@ impl KeyFilter {
 
     /// Whether `key` certainly has no live row.
     #[inline]
-    pub(super) fn excludes(&mut self, key: &[u8], expiry: Expiry) -> bool {
+    pub(super) fn excludes(&mut self, key: &[u8], expiry: Expiry<'_>) -> bool {
         let Some(table) = self.table.as_mut().filter(|it| it.is_whole && it.covers(key)) else {
             return false;
         };

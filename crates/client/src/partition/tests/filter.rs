@@ -121,7 +121,7 @@ proptest! {
     ) {
         let (budget, mut files) = (Arc::new(Budget::new(cache_bytes)), Files::default());
         let settings = Settings { retention_ms, ..Settings::default() };
-        let (mut rig, mut list, mut has_begun) = (Rig::opened_at(Offset(1), settings, &budget), None, false);
+        let (mut rig, mut list, mut has_begun) = (Rig::opened_at(Offset(1), settings.clone(), &budget), None, false);
         for step in steps {
             match step {
                 FilterStep::Other(mut step) => {
@@ -144,8 +144,8 @@ proptest! {
                 }
             }
             rig.partition().index_writes();
-            let expiry = rig.partition().expiry();
-            for key in rig.now.rows.keys().filter(|key| rig.now.lookup(settings, key).value.is_some()) {
+            let expiry = rig.partition().overlay.expiry(&rig.settings);
+            for key in rig.now.rows.keys().filter(|key| rig.now.lookup(settings.clone(), key).value.is_some()) {
                 prop_assert!(!rig.partition().filter.excludes(key, expiry), "it excludes {key:?}");
             }
             prop_assert!(budget.used_bytes() as u64 <= cache_bytes);

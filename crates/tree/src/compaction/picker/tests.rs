@@ -118,9 +118,9 @@ impl Simulation {
         };
         let (shapes, now) = (self.shapes(), Timestamp(self.now()));
         let threshold = ReclaimThreshold { share: self.load.threshold, least_bytes: 1 };
-        let for_room = reclaim(&shapes, settings, now, &self.stats, threshold);
+        let for_room = reclaim(&shapes, &settings, now, &self.stats, threshold);
         let for_room = for_room.filter(|_| threshold.share > 0.0 && self.busy() == 0);
-        for_room.or_else(|| choose(&shapes, self.busy(), settings, now, &self.stats))
+        for_room.or_else(|| choose(&shapes, self.busy(), &settings, now, &self.stats))
     }
 
     /// Spends `budget` bytes on compactions, the smallest first.
@@ -262,7 +262,7 @@ fn tombstones_bring_on_a_compaction_of_everything() {
         choose(
             &[rows, young],
             0,
-            TreeSettings::default(),
+            &TreeSettings::default(),
             Timestamp::ZERO,
             &CompactionStats::default(),
         )
@@ -277,7 +277,7 @@ fn a_tree_that_is_being_filled_is_compacted_for_space_only_if_it_is_overwritten(
     let choice = |is_filling, replaced_rows| {
         let (mut stats, young) = (CompactionStats::default(), RunShape { replaced_rows, ..rows });
         stats.is_filling = is_filling;
-        choose(&[rows, young], 0, TreeSettings::default(), Timestamp::ZERO, &stats)
+        choose(&[rows, young], 0, &TreeSettings::default(), Timestamp::ZERO, &stats)
     };
     let choices = [choice(false, 0), choice(true, 0), choice(true, 500_000)];
     assert_eq!(choices, [Some(0..2), None, Some(0..2)]);
@@ -294,15 +294,17 @@ fn the_delay_starts_small_and_at_most_doubles_with_each_flush() {
 
 #[test]
 fn a_family_is_compacted_whole_sooner_if_some_members_outlive_others() {
-    use tidemark_protocol::{Family, Prefix, Settings};
+    use tidemark_protocol::{Family, Member, Prefix, Settings, Tag};
 
     let run =
         |megabytes: u64| RunShape { bytes: megabytes << 20, rows: 1000, ..Default::default() };
     let choice = |retentions_ms: [u64; 2]| {
-        let family = Family::new(["a", "b"].into_iter().zip(retentions_ms)).unwrap();
+        let family =
+            Family::new((0..).zip(retentions_ms).map(|(tag, ms)| Member::new(Tag(tag), ms)), false)
+                .unwrap();
         let store = Settings::of_family(Prefix::Bytes(8), family).unwrap();
         let settings = TreeSettings { store, ..Default::default() };
-        choose(&[run(10), run(6)], 0, settings, Timestamp::ZERO, &CompactionStats::default())
+        choose(&[run(10), run(6)], 0, &settings, Timestamp::ZERO, &CompactionStats::default())
     };
     assert_eq!((choice([1000, 0]), choice([0, 0])), (Some(0..2), None));
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use tidemark_client::{Answer, Client, Error, PendingCommit, Query, Range, Store, Task};
-use tidemark_protocol::{LogEpoch, Record, Settings, Timestamp};
+use tidemark_protocol::{LogEpoch, Record, Settings, Tag, Timestamp};
 
 use crate::actors::{snapshot_keeper, workload};
 use crate::constants::{LONGEST_BURST, LONGEST_PAUSE, MAX_HUGE_TRANSACTIONS};
@@ -27,7 +27,7 @@ struct Owner<'a> {
     epoch: LogEpoch,
     task: Task,
     /// See [`Plan::homes`](crate::plan::Plan::homes).
-    homes: Vec<(usize, Option<u8>)>,
+    homes: Vec<(usize, Option<Tag>)>,
     /// Each partition's state with the open transaction, and without it.
     current: Vec<State>,
     committed: Vec<State>,
@@ -84,7 +84,7 @@ impl<'a> Owner<'a> {
             world.violate("wrong position", format!("task {index} at {:?}", task.position()));
         }
         let state = |(store, settings): (usize, &Settings)| {
-            world.log.task(index).stores[store].history.state(fenced.ends[store], *settings)
+            world.log.task(index).stores[store].history.state(fenced.ends[store], settings.clone())
         };
         let current: Vec<_> = world.plan.stores.iter().enumerate().map(state).collect();
         let open =
