@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
+use tidemark_bundle::Bundles;
 use tidemark_env::{Env, Instant};
 use tidemark_protocol::Format;
 use tidemark_protocol::wire::Trouble;
@@ -37,6 +38,8 @@ pub(crate) struct Shared {
     pub env: Env,
     pub storage: Storage,
     pub config: Config,
+    /// If the bucket has bundles.
+    pub bundles: Option<Bundles>,
     pub state: RwLock<ClusterState>,
     /// `state` is never locked while this is.
     pub review: Mutex<Review>,
@@ -53,6 +56,8 @@ pub(crate) struct ClusterState {
     /// The newest seen. It never goes back.
     pub placement: Arc<Placement>,
     pub tag: Option<Tag>,
+    /// The version and the nonce of the last one that its bundles were given.
+    pub followed: (u64, u64),
     /// The highest that it knows to have a marker.
     pub format: Format,
     /// Set while the node has a lease object that it has not lost.
@@ -119,6 +124,13 @@ impl Shared {
             state.longest_lease = Duration::ZERO;
             state.cluster = Some(state.placement.cluster);
             self.cluster.0.store(state.placement.cluster, Relaxed);
+        }
+        // Under the lock, so that no lease tells of a placement that the writer of bundles has not seen.
+        if let Some((bundles, placement)) = self.bundles.as_ref().zip(state.own_placement())
+            && state.followed != (placement.version, placement.nonce)
+        {
+            bundles.follow(placement.roster());
+            state.followed = (placement.version, placement.nonce);
         }
         self.changed.send_replace(state.placement.version);
     }

@@ -155,6 +155,14 @@ pub(crate) const FILL_GAIN_PART: u64 = 4;
 /// and by this size, so that a few late files move nothing.
 pub(crate) const LEAST_FILL_GAIN: u64 = crate::NODE_CAPACITY / 200;
 
+// Bundles.
+
+/// A member gives its lease up once a release has waited for one bundle during this many renewals, or two leases.
+pub(crate) const BLOCKED_RELEASE_RENEWALS: u32 = 16;
+/// The planner deletes the bundles of a member this long after it has become needless, and looks for late ones at
+/// doubling intervals. Meanwhile standbys learn where its pieces are now.
+pub(crate) const SWEEP_DELAY: Duration = Duration::from_secs(15);
+
 // Drains and rollouts.
 
 /// How often a draining member reads its targets' leases.

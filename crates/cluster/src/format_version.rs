@@ -24,7 +24,7 @@ use crate::placement::{self, Placement};
 
 const MARKERS: &str = "formats";
 /// The folder that has an object for each partition.
-const MANIFESTS: &str = "manifests";
+pub(crate) const MANIFESTS: &str = "manifests";
 
 /// The highest format that has a marker. Format 1 needs none.
 pub(crate) async fn marked_format(storage: &Storage) -> Result<Format, Error> {
@@ -61,7 +61,7 @@ impl Shared {
         let marked = self.read_format_markers().await;
         let mut format = self.state.read().format.max(present.format());
         if format < Format::NEWEST && present.version == 0 {
-            let look = || has_a_manifest(&self.storage);
+            let look = || has_any(&self.storage, MANIFESTS);
             if !retry_until_available(&self.env, self.config.lease, look).await {
                 format = Format::NEWEST;
             }
@@ -173,14 +173,14 @@ impl Shared {
     }
 }
 
-/// It stops at the first, since a listing of all may outlast every attempt.
-async fn has_a_manifest(storage: &Storage) -> Result<bool, Error> {
+/// Whether `folder` has an object. It stops at the first, since a listing of all may outlast every attempt.
+pub(crate) async fn has_any(storage: &Storage, folder: &str) -> Result<bool, Error> {
     let seen = Arc::new(Notify::new());
     let visit = seen.clone();
     tokio::select! {
         biased;
         () = seen.notified() => Ok(true),
-        walked = storage.walk(MANIFESTS, Arc::new(move |_| visit.notify_one())) => {
+        walked = storage.walk(folder, Arc::new(move |_| visit.notify_one())) => {
             walked.map(|()| seen.notified().now_or_never().is_some())
         }
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+use tidemark_bundle::Author;
 use tidemark_protocol::Format;
 use tidemark_protocol::wire::Trouble;
 
@@ -28,6 +29,18 @@ impl MemberId {
         let (born, random) = path.rsplit_once('/')?.1.split_once('-')?;
         let id = Self { born: born.parse().ok()?, random: u64::from_str_radix(random, 16).ok()? };
         (id.path() == path).then_some(id)
+    }
+}
+
+impl From<MemberId> for Author {
+    fn from(MemberId { born, random }: MemberId) -> Self {
+        Self { born, random }
+    }
+}
+
+impl From<Author> for MemberId {
+    fn from(Author { born, random }: Author) -> Self {
+        Self { born, random }
     }
 }
 
@@ -128,6 +141,15 @@ pub(crate) struct Lease {
     /// See [`Host::has_headroom`](crate::Host::has_headroom).
     #[prost(bool, tag = "40")]
     pub has_headroom: bool,
+    /// Its node commits in bundles.
+    #[prost(bool, tag = "50")]
+    pub uses_bundles: bool,
+    /// The number of its last confirmed bundle.
+    #[prost(uint64, tag = "51")]
+    pub last_bundle: u64,
+    /// Those of its slots that have sources, and need no bundle of theirs. In order.
+    #[prost(uint32, repeated, tag = "52")]
+    pub at_home: Vec<u32>,
 }
 
 impl Lease {

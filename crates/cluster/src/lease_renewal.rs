@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join};
+use tidemark_bundle::Bundles;
 use tidemark_protocol::Format;
 use tidemark_protocol::wire::Trouble;
 use tidemark_storage::{Swap, Tag};
 
 use crate::cluster_state::{ClusterState, Shared};
-use crate::constants::{LEASE_VALID_SHARE, MAX_PROBATION_DOUBLINGS};
+use crate::constants::{BLOCKED_RELEASE_RENEWALS, LEASE_VALID_SHARE, MAX_PROBATION_DOUBLINGS};
 use crate::format::encode;
 use crate::lease::{Lease, MemberId, whole_ms};
 use crate::lease_time::LeaseTime;
@@ -24,11 +25,17 @@ pub(crate) async fn until_drained(shared: &Shared, host: &dyn Host) {
     let (probation, mut pause) = (Limits::of(config.lease).probation, Duration::ZERO);
     while !shared.state.read().is_draining {
         // A member whose storage fails would only be revoked again.
-        if review.lock().verdict != Trouble::StorageFails && shared.refresh().await {
+        if review.lock().verdict != Trouble::StorageFails
+            && shared.refresh().await
+            && !shared.has_other_layout()
+        {
             let born = shared.state.read().placement.version;
             let id = MemberId { born, random: shared.env.random() };
+            shared.register(id).await;
             let (began, tracker) = (env.now(), LoadTracker::default());
-            Renewer { shared, host, id, tag: None, tracker }.run().await;
+            Renewer { shared, host, id, tag: None, tracker, last_bundle: 0, blocked_renewals: 0 }
+                .run()
+                .await;
             // Only another lease can show how its writes fare now.
             review.lock().renewals = RequestTimer::default();
             // It may be given slots again at once: as the last member, or by a planner that knows no troubles.
@@ -52,6 +59,10 @@ struct Renewer<'a> {
     /// Of the last write that won.
     tag: Option<Tag>,
     tracker: LoadTracker,
+    /// The last that was confirmed.
+    last_bundle: u64,
+    /// How many in a row have had a release wait for the bundle after that.
+    blocked_renewals: u32,
 }
 
 impl Renewer<'_> {
@@ -99,7 +110,12 @@ impl Renewer<'_> {
         let has_slots = |member| placement.slots.iter().any(|slot| slot.role(member) != Role::None);
         let is_failing = is_failure(self.shared.review.lock().verdict);
         let may_have_slots = || state.index.is_some_and(has_slots) || self.is_blind();
+        // Only a seal can take the slots from a member whose bundles fail.
+        let cannot_commit = self.blocked_renewals > BLOCKED_RELEASE_RENEWALS
+            || self.shared.bundles.as_ref().is_some_and(Bundles::is_stopped);
         placement.is_barred(self.id)
+            || cannot_commit
+            || self.shared.is_of_other_layout(placement)
             || (is_failing && may_have_slots())
             || (state.is_draining && !state.index.is_some_and(is_needed))
     }
@@ -112,19 +128,25 @@ impl Renewer<'_> {
 
     fn next_lease(&mut self) -> Lease {
         let Shared { env, config, state, .. } = self.shared;
-        let (placement, [draining, is_restarting, drain_timed_out], is_unproven) = {
+        let (placement, [draining, is_restarting, drain_timed_out], is_unproven, bundles) = {
             let state = state.read();
             let is_unproven = self.shared.proven_since(&state).is_none();
             (
                 state.placement.clone(),
                 [state.is_draining, state.is_restarting, state.drain_timed_out],
                 is_unproven,
+                self.shared.bundles.as_ref().map(Bundles::report).unwrap_or_default(),
             )
         };
+        let is_blocked = !bundles.unreleased.is_empty() && bundles.confirmed == self.last_bundle;
+        self.blocked_renewals = if is_blocked { self.blocked_renewals + 1 } else { 0 };
+        self.last_bundle = bundles.confirmed;
         if let Some(member) = placement.index_of(self.id) {
             let is_in_trouble = self.shared.review.lock().trouble() != Trouble::None;
             self.tracker.measure(env.now(), &placement, member, self.host.report(), is_in_trouble);
         }
+        let mut warm = if drain_timed_out { self.tracker.moving() } else { self.tracker.warm() };
+        warm.retain(|slot| bundles.unreleased.binary_search(slot).is_err());
         let room = self.host.room();
         let refused = room.refused.iter().filter_map(|task| placement.slot_number(task));
         let (loads, throttled) = (self.tracker.loads(), self.tracker.is_throttled());
@@ -173,7 +195,10 @@ impl Renewer<'_> {
             throttled,
             holds_tasks_back: self.tracker.stalls_writes(env.now(), self.host.refused_segments())
                 || self.host.is_filling_for_reads(),
-            warm: if drain_timed_out { self.tracker.moving() } else { self.tracker.warm() },
+            warm,
+            uses_bundles: self.shared.bundles.is_some(),
+            last_bundle: bundles.confirmed,
+            at_home: bundles.at_home,
         }
     }
 
@@ -207,6 +232,7 @@ impl Renewer<'_> {
     }
 
     fn step_down(&self) {
+        self.shared.bundles.iter().for_each(Bundles::stop);
         self.shared.update(|state| (state.id, state.lease_ends) = (None, LeaseTime::default()));
     }
 

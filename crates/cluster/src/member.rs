@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidemark_bundle::Bundles;
 use tidemark_env::{Env, Spawned};
 use tidemark_protocol::{Format, Refusal, TaskId, wire};
 use tidemark_storage::Storage;
@@ -16,7 +17,9 @@ use crate::constants::{
 };
 use crate::placement::{MAX_SLOTS, MemberEntry, Phase};
 use crate::planner::Planner;
-use crate::{Host, Role, Term, drain_progress, lease_renewal, review, stripe_heartbeat};
+use crate::{
+    Host, Role, Term, drain_progress, lease_renewal, review, stripe_heartbeat, succession,
+};
 
 /// How a node takes part in its cluster.
 #[derive(Clone, Debug)]
@@ -36,6 +39,10 @@ pub struct Config {
     /// For how long its slots are reserved for it after it has stopped or died.
     /// Zero, the default, is for a node whose disk cache does not outlast it.
     pub restart_timeout: Duration,
+    /// Founds a cluster whose nodes commit all their partitions together, so that requests and recoveries do not
+    /// grow with partitions. Only a new bucket heeds it. It is off since older buckets cannot be migrated yet, and
+    /// format 4 may still change. Turn it on for a new cluster with thousands of partitions. See journal/bundles.md.
+    pub bundles: bool,
 }
 
 impl Config {
@@ -53,6 +60,7 @@ impl Config {
             slots: DEFAULT_SLOTS,
             drain_timeout: DEFAULT_DRAIN_TIMEOUT,
             restart_timeout: Duration::ZERO,
+            bundles: false,
         }
     }
 }
@@ -70,6 +78,17 @@ impl Member {
     /// # Panics
     /// If `config` has no slots or over 32,768, or a lease of under a millisecond.
     pub fn join(env: Env, storage: Storage, config: Config, host: Arc<dyn Host>) -> Self {
+        Self::join_with(env, storage, config, host, None)
+    }
+
+    /// As [`Member::join`]. If the bucket [`uses_bundles`](crate::uses_bundles), it has `bundles` follow the placement.
+    pub fn join_with(
+        env: Env,
+        storage: Storage,
+        config: Config,
+        host: Arc<dyn Host>,
+        bundles: Option<Bundles>,
+    ) -> Self {
         assert!(
             (1..=MAX_SLOTS).contains(&(config.slots as usize)) && config.lease.as_millis() > 0,
             "unusable: {config:?}"
@@ -78,8 +97,10 @@ impl Member {
         let state = ClusterState { joining_since: Some(env.now()), ..ClusterState::default() };
         let (state, cluster) = (state.into(), ClusterId::default());
         let (storage, review) = (config.lease_storage(&storage), Default::default());
-        let shared = Shared { env, storage, config, state, review, cluster, changed, renew_now };
+        let shared =
+            Shared { env, storage, config, bundles, state, review, cluster, changed, renew_now };
         let shared = Arc::new(shared);
+        shared.connect_bundles();
         let background = shared.env.spawn({
             let shared = shared.clone();
             async move {
@@ -101,6 +122,7 @@ impl Member {
                     () = shared.poll() => {}
                     () = Planner::new(&shared).run() => {}
                     () = review::run(&shared, &*host) => {}
+                    () = succession::sweep_loop(&shared) => {}
                     () = time_drain => {}
                     () = keep_format => {}
                 }

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidemark_bundle::{Source, slot_of};
 use tidemark_protocol::{Format, TaskId, wire};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::format::{Corrupt, UNKNOWN_FORMAT, decode, encode_in};
 use crate::lease::MemberId;
@@ -46,6 +46,12 @@ pub(crate) struct Placement {
     /// Stands for `slots` in storage, from format 2 on. Always empty in memory.
     #[prost(bytes = "bytes", tag = "10")]
     pub packed_slots: Bytes,
+    /// Its members commit in bundles.
+    #[prost(bool, tag = "11")]
+    pub uses_bundles: bool,
+    /// The earlier primaries whose bundles the present ones may need.
+    #[prost(message, repeated, tag = "12")]
+    pub sources: Vec<Source>,
 }
 
 /// A node that has left, or is about to, and is expected back.
@@ -269,9 +275,7 @@ impl Placement {
 
     /// A job's tasks take consecutive slots.
     pub fn slot_number(&self, task: &TaskId) -> Option<u32> {
-        let first = xxh3_64(task.job.as_str().as_bytes()) >> 1;
-        let number = (first + u64::from(task.index)).checked_rem(self.slots.len() as u64)?;
-        Some(number as u32)
+        slot_of(task, self.slots.len())
     }
 
     pub fn slot(&self, task: &TaskId) -> Option<&Slot> {

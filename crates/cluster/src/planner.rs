@@ -206,9 +206,16 @@ impl<'a> Planner<'a> {
                 true => lease.cluster == present.cluster,
                 false => lease.founder == Some(me),
             };
-            Some((id, Report { lease, late: entry.is_late(), verified: verified || id == me }))
+            let verified =
+                (verified || id == me) && lease.uses_bundles == self.shared.bundles.is_some();
+            Some((id, Report { lease, late: entry.is_late(), verified }))
         });
-        let next = plan(present, &reports.collect(), config.slots, &mut self.history, env.now())?;
+        let reports = reports.collect();
+        let next = plan(present, &reports, config.slots, &mut self.history, env.now());
+        let next = match is_own {
+            true => self.shared.succeed(present, next, &reports).await?,
+            false => self.shared.found(next?).await?,
+        };
         // A node's bucket never changes, so the id that it has had is still this bucket's alone.
         let cluster = state.read().cluster.filter(|&id| id != 0);
         let cluster = cluster.unwrap_or_else(|| env.random().max(1));

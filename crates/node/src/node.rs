@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tidemark_cluster::Role;
+use tidemark_cluster::uses_bundles;
 use tidemark_env::{Env, Spawned};
 use tidemark_protocol::wire;
 use tidemark_rpc::{Network, Service};
@@ -33,8 +34,16 @@ impl Node {
         config: Config,
     ) -> Result<Self, ProbeError> {
         env.start_pools();
-        config.cluster.lease_storage(&storage).probe().await?;
-        let wiring = Wiring::new(env.clone(), storage, disk, network, config);
+        let probed = config.cluster.lease_storage(&storage);
+        probed.probe().await?;
+        let uses_bundles = uses_bundles(&probed, config.cluster.bundles).await?;
+        if config.cluster.bundles && !uses_bundles {
+            return Err(ProbeError::NoBundles);
+        }
+        if uses_bundles {
+            probed.probe_reads().await?;
+        }
+        let wiring = Wiring::new(env.clone(), storage, disk, network, config, uses_bundles);
         let handlers = Arc::new(wiring.handlers());
         Ok(Self {
             handlers,

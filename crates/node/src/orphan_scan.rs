@@ -98,12 +98,12 @@ impl OrphanScanner {
             env.sleep(ORPHAN_SCAN_DELAY).await;
             let _one_at_a_time = one_at_a_time.lock().await;
             // A partition that this node has claimed is scanned by that claim.
-            self.scan_listed(|id| self.is_in(&gained, id) && !self.registry.is_primary(id)).await;
+            self.scan_listed(&gained, |id| !self.registry.is_primary(id)).await;
         }
         if !all.is_empty() {
             env.sleep_until(began + LATE_PUT_WINDOW).await;
             let _one_at_a_time = one_at_a_time.lock().await;
-            self.scan_listed(|id| self.is_in(&all, id)).await;
+            self.scan_listed(&all, |_| true).await;
         }
     }
 
@@ -124,7 +124,7 @@ impl OrphanScanner {
             self.scan_each(Box::new(due.map(|(id, _)| id.clone()))).await;
             if departure_age.is_some_and(u64::is_power_of_two) {
                 let slots = self.member.primary_slots().into_keys().collect();
-                self.scan_listed(|id| self.is_in(&slots, id)).await;
+                self.scan_listed(&slots, |_| true).await;
             }
         }
     }
@@ -139,11 +139,17 @@ impl OrphanScanner {
         self.member.slot(&id.task).is_some_and(|slot| slots.contains(&slot))
     }
 
-    async fn scan_listed(&self, is_due: impl Fn(&PartitionId) -> bool + Sync) {
+    async fn scan_listed(
+        &self,
+        slots: &BTreeSet<u32>,
+        is_due: impl Fn(&PartitionId) -> bool + Sync,
+    ) {
+        let is_due = |id: &PartitionId| self.is_in(slots, id) && is_due(id);
         let mut from = None;
         loop {
-            let list =
-                || async { self.forest.partitions(None, from.clone()).await.map_err(refusal) };
+            let list = || async {
+                self.forest.partitions(Some(slots), from.clone()).await.map_err(refusal)
+            };
             let list = retry(&self.env, list).await.unwrap_or_default();
             self.scan_each(Box::new(list.partitions().filter(&is_due))).await;
             let Some(next) = list.next else { break };

@@ -332,7 +332,7 @@ impl Bucket for MeteredBucket {
     async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
         let folder = self.commit_folders.iter().position(|it| path.starts_with(it));
         let kind = match condition {
-            Condition::None if !bytes.is_empty() => Kind::Upload,
+            Condition::None if !bytes.is_empty() && folder.is_none() => Kind::Upload,
             _ => folder.map_or(Kind::Put, Kind::Commit),
         };
         self.count(kind, path, self.bucket.put(path, bytes, condition)).await

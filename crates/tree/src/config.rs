@@ -14,6 +14,8 @@ pub struct Config {
     /// An SST is closed once it is this large, or sooner where memory is too small for such
     /// buffers.
     pub file_bytes: usize,
+    /// If the node commits in bundles, a file of up to this size is a piece of one. A read fetches a whole piece.
+    pub piece_bytes: usize,
     /// A block is closed once it is this large, before compression.
     pub block_bytes: usize,
     /// A compaction commits its output so far once that is this many SSTs, or more if it is very
@@ -38,6 +40,7 @@ impl Default for Config {
             ledger: MemoryLedger::default(),
             file_list_bytes: u64::MAX,
             file_bytes: 32 << 20,
+            piece_bytes: 256 << 10,
             block_bytes: 4 << 10,
             stage_files: 8,
             delete_grace: Duration::from_secs(10),

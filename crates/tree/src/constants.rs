@@ -469,3 +469,6 @@ pub const RESTORE_CHECK_WAIT: Duration = Duration::from_secs(1);
 pub const OFFER_CHECK_WAIT: Duration = Duration::from_secs(20);
 /// The outcome of such a check is forgotten if no request has taken it by then.
 pub const FILE_CHECK_TTL: Duration = Duration::from_secs(10);
+
+/// No larger file is ever a piece of a bundle, whatever `Config::piece_bytes` says.
+pub const MAX_PIECE_BYTES: u64 = 1 << 20;

@@ -64,3 +64,13 @@ impl Error {
         }
     }
 }
+
+impl From<tidemark_bundle::Error> for Error {
+    fn from(error: tidemark_bundle::Error) -> Self {
+        match error {
+            tidemark_bundle::Error::Unavailable(why) => Self::Unavailable(why),
+            tidemark_bundle::Error::Corrupt { object, problem } => Self::corrupt(&object, problem),
+            tidemark_bundle::Error::Superseded => Self::Superseded,
+        }
+    }
+}

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use tidemark_bundle::Bundles;
 use tidemark_env::{CpuAccount, Env, Pool};
 use tidemark_protocol::{Format, Name, PartitionId};
 use tidemark_storage::Storage;
@@ -12,12 +13,12 @@ use tidemark_storage::Storage;
 use crate::config::Config;
 use crate::constants::{STARVED_FOR, WRITERS_FIRST_FOR};
 use crate::error::Error;
-use crate::format::{FENCES, MANIFESTS, Paths};
+use crate::format::Paths;
 use crate::gc::DeletionQueue;
 use crate::inspect;
 use crate::inspect::{FileSummary, ListPosition, ManifestSummary, PartitionList, StoredPartition};
 use crate::manifest::per_partition::PerPartition;
-use crate::manifest::{ManifestStore, VersionSet, VersionSets};
+use crate::manifest::{Bundled, ManifestStore, Scope, VersionSet, VersionSets};
 use crate::resources::{
     BlockCachePurge, FileCache, ObsoleteFiles, Purpose, Rank, ReadMemory, Resources, purge_loop,
 };
@@ -49,15 +50,31 @@ impl Forest {
         disk: Option<Arc<dyn FileCache>>,
         config: Config,
     ) -> Self {
+        Self::with_bundles(env, storage, disk, config, None)
+    }
+
+    /// As [`Forest::new`], for a bucket that may have `bundles`.
+    pub fn with_bundles(
+        env: Env,
+        storage: Storage,
+        disk: Option<Arc<dyn FileCache>>,
+        config: Config,
+        bundles: Option<Bundles>,
+    ) -> Self {
+        let store: Arc<dyn ManifestStore> = match bundles.clone() {
+            Some(bundles) => Arc::new(Bundled(bundles)),
+            None => Arc::new(PerPartition),
+        };
         let (purge, dropped) = BlockCachePurge::new();
         let (obsolete_files, queued) = ObsoleteFiles::new(env.clone(), config.delete_grace);
-        let resources = Arc::new(Resources::new(env, storage, disk, config, purge, obsolete_files));
+        let mut resources = Resources::new(env, storage, disk, config, purge, obsolete_files);
+        resources.bundles = bundles;
+        let resources = Arc::new(resources);
         let Resources { env, memory, config, disk, .. } = &*resources;
         let row_caches =
             Arc::new(RowCaches::new(memory.clone(), config.memory_bytes, disk.is_some()));
         let (open_ssts, replicas) = (Arc::<OpenSsts>::default(), Arc::<VersionSets>::default());
         let warmers = Arc::<Warmers>::default();
-        let store: Arc<dyn ManifestStore> = Arc::new(PerPartition);
         let deletions = DeletionQueue::new(env.clone(), store.clone());
         let evict_indexes = index_eviction_loop(env.clone(), memory.clone(), open_ssts.clone());
         let refill = refill_loop(env.clone(), Arc::downgrade(&resources), warmers.clone());
@@ -100,19 +117,19 @@ impl Forest {
         Tree(TreeInner::new(versions, &self.warmers, self.lanes.clone()))
     }
 
-    /// The partitions of one job, or of all, that have a manifest. Dropped ones keep theirs.
+    /// The partitions that have a manifest, and at least those of these `slots`. Dropped ones keep theirs.
     /// Any writer can make them without end, so it gives only the first at or after `from`.
     pub async fn partitions(
         &self,
-        job: Option<&Name>,
+        slots: Option<&BTreeSet<u32>>,
         from: Option<ListPosition>,
     ) -> Result<PartitionList, Error> {
-        inspect::list_partitions(&self.resources, &[MANIFESTS], job, from).await
+        inspect::list_partitions(&*self.store, &self.resources, Scope::Slots(slots), from).await
     }
 
-    /// As [`Forest::partitions`], with those whose manifest is missing, which their fences tell.
+    /// As [`Forest::partitions`], of one job or of all, with those whose manifest is missing.
     pub async fn all_partitions(&self, job: Option<&Name>) -> Result<PartitionList, Error> {
-        inspect::list_partitions(&self.resources, &[MANIFESTS, FENCES], job, None).await
+        inspect::list_partitions(&*self.store, &self.resources, Scope::Job(job), None).await
     }
 
     /// The manifest that is in storage, unless the partition never had one.

@@ -45,7 +45,7 @@ pub use crate::error::Error;
 pub use crate::forest::Forest;
 pub use crate::format::{
     COMMIT_FOLDERS, ImageFile, PartitionMeta, Replay, Row, Snapshot, SnapshotChanges,
-    SnapshotImage, job_of, manifest_path, partition_of,
+    SnapshotImage, file_path, job_of, manifest_path, partition_of,
 };
 pub use crate::inspect::{
     FileSummary, Garbage, ListPosition, ManifestSummary, PartitionList, StoredPartition, Unsettled,

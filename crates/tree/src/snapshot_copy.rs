@@ -111,11 +111,12 @@ impl SnapshotCopier {
         let size_bytes = (meta.size_bytes() - offset).min(SNAPSHOT_PIECE_BYTES as u64);
         let _grant = self.buffer(size_bytes).await?;
         io.get_permit(Priority::Background).await?;
-        let at = io.paths.locate(meta);
-        let range = at.range(offset..offset + size_bytes);
-        match io.resources.storage.get_range(&at.object, range, || async { true }).await {
+        match Sst::open(io, meta.clone())
+            .fetch(offset..offset + size_bytes, Priority::Background)
+            .await
+        {
             Ok(bytes) => Ok(Some(bytes)),
-            Err(error) => Err(self.manifest.explain(Error::from_storage(&at.object, error)).await),
+            Err(error) => Err(self.manifest.explain(error).await),
         }
     }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tidemark_protocol::Offset;
 
 use crate::actors::ensure_running;
+use crate::bundle_faults;
 use crate::constants::{FAILPOINT_TIMEOUT, MAX_NODES, ZONES};
 use crate::failpoints::{Failpoint, Paused};
 use crate::machine::{Disk, Host, Outage, Process};
@@ -192,6 +193,7 @@ async fn inject(world: &Arc<World>, fault: Fault) -> Option<()> {
         }
         DropStore if rng.one_in(2) => drop_store(world, partition).await,
         DropStore => rebuild(world, partition).await,
+
         CorruptObject => corrupt(world, partition).await?,
         DieAfterCommit => {
             let owner = armed(world, Failpoint::Committed, None).await?;
@@ -210,6 +212,7 @@ async fn inject(world: &Arc<World>, fault: Fault) -> Option<()> {
         StalePrimary => stale_primary(world).await?,
         CopyBucket => copy_bucket(world, partition).await,
         RecreateCluster => recreate_cluster(world).await?,
+
         RestoreManifest => restore_manifest(world, partition).await?,
     }
     Some(())
@@ -347,6 +350,9 @@ pub(crate) async fn rebuild(world: &Arc<World>, partition: Partition) {
 /// Corrupts or removes a live object. Later it is restored as from a backup, unless a rebuild has
 /// made that needless.
 async fn corrupt(world: &Arc<World>, partition: Partition) -> Option<()> {
+    if world.plan.has_bundles() && !world.rng.one_in(3) {
+        return bundle_faults::damage(world).await;
+    }
     let path = manifests::any_live_object(world, partition)?;
     if world.facts.of(partition).corrupt.contains(&path) {
         return None;
@@ -356,7 +362,7 @@ async fn corrupt(world: &Arc<World>, partition: Partition) -> Option<()> {
     {
         return None;
     }
-    let whole = world.objects.object(&path)?;
+    let whole = world.objects.stored(&path)?;
     let is_removed = world.rng.one_in(3) && !manifests::is_last_object(world, partition, &path);
     let mut corrupt = (!is_removed).then(|| whole.clone());
     corrupt.iter_mut().for_each(|object| object.bytes = world.rng.corrupt(&object.bytes));

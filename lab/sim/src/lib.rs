@@ -8,6 +8,7 @@
 
 mod actors;
 mod batch;
+mod bundle_faults;
 mod constants;
 mod failpoints;
 mod faults;
@@ -25,8 +26,9 @@ mod world;
 
 pub use crate::batch::Batch;
 pub use crate::constants::{
-    FIRST_BACKUP_SEED, FIRST_FAMILY_SEED, FIRST_FILTER_SEED, FIRST_HALF_WORKING_SEED,
-    FIRST_SLOW_STORAGE_SEED, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED,
+    FIRST_BACKUP_SEED, FIRST_BUNDLE_SEED, FIRST_FAMILY_SEED, FIRST_FILTER_SEED,
+    FIRST_HALF_WORKING_SEED, FIRST_SLOW_STORAGE_SEED, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED,
+    FIRST_TRIM_SEED,
 };
 pub use crate::faults::fault_names;
 pub use crate::run::{Outcome, run, run_verbosely};

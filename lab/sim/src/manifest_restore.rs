@@ -30,6 +30,9 @@ pub(crate) struct Backup {
 }
 
 pub(crate) async fn restore_manifest(world: &Arc<World>, partition: Partition) -> Option<()> {
+    if world.plan.has_bundles() {
+        return crate::bundle_faults::restore_old_copies(world).await;
+    }
     // A primary sleeps with its next write unsent, and wakes once this manifest is back.
     let late_writer = match world.rng.one_in(3) {
         true => armed(world, Failpoint::WritingManifest, Some(partition.task)).await,

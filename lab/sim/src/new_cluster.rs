@@ -13,7 +13,7 @@ use crate::machine::{Host, LogClient, Objects, Socket, serve};
 use crate::plan::Partition;
 use crate::world::World;
 
-const FOLDER: &str = "cluster/";
+pub(crate) const FOLDER: &str = "cluster/";
 
 /// Starts a node on a copy of the bucket, and at once drops and fills a store through it. The
 /// network reports any call between that node or its client and the original's processes.
@@ -55,7 +55,7 @@ pub(crate) async fn copy_bucket(world: &Arc<World>, partition: Partition) {
 }
 
 fn sync(world: &World, copy: &Objects, prefix: &str) {
-    for path in world.objects.paths().iter().filter(|path| path.starts_with(prefix)) {
+    for path in world.objects.stored_paths().iter().filter(|path| path.starts_with(prefix)) {
         copy.tamper(path, world.objects.object(path));
     }
 }

@@ -1,8 +1,9 @@
 //! The promises hold on a few hundred seeds, and those seeds reach the situations that matter.
 
 use tidemark_sim::{
-    Batch, FIRST_BACKUP_SEED, FIRST_FAMILY_SEED, FIRST_FILTER_SEED, FIRST_HALF_WORKING_SEED,
-    FIRST_SLOW_STORAGE_SEED, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED, run,
+    Batch, FIRST_BACKUP_SEED, FIRST_BUNDLE_SEED, FIRST_FAMILY_SEED, FIRST_FILTER_SEED,
+    FIRST_HALF_WORKING_SEED, FIRST_SLOW_STORAGE_SEED, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED,
+    FIRST_TRIM_SEED, run,
 };
 
 const SEEDS: u64 = 500;
@@ -14,6 +15,8 @@ const FILTER_SEEDS: u64 = 60;
 const FAMILY_SEEDS: u64 = 48;
 const HALF_WORKING_SEEDS: u64 = 80;
 const SLOW_STORAGE_SEEDS: u64 = 20;
+const BUNDLE_SEEDS: u64 = 160;
+const BUNDLE_SEEDS_OF_A_KIND: u64 = 16;
 
 /// Seeds that once failed; `journal/simulation.md` says how. Any new message changes their stories, so they guard
 /// no fix: its directed test and its mutant do.
@@ -209,6 +212,22 @@ const HALF_WORKING_SITUATIONS: &[&str] = &[
     "request relayed",
 ];
 
+const BUNDLE_SITUATIONS: &[&str] = &[
+    "both copies of a head corrupt",
+    "bundle after its seal",
+    "bundle damaged through a restart",
+    "bundle deleted",
+    "bundle with a slot that is lent",
+    "copy of a bundle damaged",
+    "deleted bundles brought back",
+    "file deleted",
+    "piece copied",
+    "placement replaced under sleeping nodes",
+    "primary stopped before a manifest write",
+    "seal lost",
+    "takeover",
+];
+
 /// No seed of the `count` from `first` on may fail, and together they must reach the `situations`.
 fn assert_sound(first: u64, count: u64, situations: impl Iterator<Item = &'static str>) {
     let batch = Batch::run(first..first + count, 2, 5, |_| ());
@@ -264,6 +283,31 @@ fn no_seed_with_slow_or_unreachable_nodes_breaks_a_promise() {
 fn no_seed_with_a_node_whose_storage_is_slow_breaks_a_promise() {
     let situations = ["node's storage found slow"].into_iter();
     assert_sound(FIRST_SLOW_STORAGE_SEED, SLOW_STORAGE_SEEDS, situations);
+}
+
+#[test]
+fn no_seed_with_bundles_breaks_a_promise() {
+    let situations = BUNDLE_SITUATIONS.iter().copied().chain(tidemark_sim::fault_names());
+    assert_sound(FIRST_BUNDLE_SEED, BUNDLE_SEEDS, situations);
+}
+
+#[test]
+fn no_seed_of_another_kind_breaks_a_promise_with_bundles() {
+    for first in [
+        FIRST_STREAM_SEED,
+        FIRST_TRIM_SEED,
+        FIRST_SNAPSHOT_SEED,
+        FIRST_BACKUP_SEED,
+        FIRST_FILTER_SEED,
+        FIRST_FAMILY_SEED,
+        FIRST_HALF_WORKING_SEED,
+    ] {
+        assert_sound(
+            FIRST_BUNDLE_SEED + first,
+            BUNDLE_SEEDS_OF_A_KIND,
+            ["piece copied"].into_iter(),
+        );
+    }
 }
 
 #[test]

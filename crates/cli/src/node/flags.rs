@@ -69,6 +69,10 @@ pub struct Args {
     /// Lease duration: how long after a node fails its partitions are taken over. At most 5m
     #[arg(long, default_value = "4s", value_parser = parse_lease, value_name = "TIME")]
     lease: Duration,
+    // See `tidemark_cluster::Config::bundles` for what it gains, and why it is off.
+    /// Found a new cluster whose nodes commit all their partitions together. A preview: see docs/internals/bundles.md
+    #[arg(long)]
+    bundles: bool,
     /// How long a drain waits while other nodes get no warmer, before it hands the rest over cold
     #[arg(long, default_value = "45s", value_parser = parse_duration, value_name = "TIME")]
     drain_timeout: Duration,
@@ -178,6 +182,7 @@ impl Args {
         config.cluster.lease = self.lease;
         config.cluster.drain_timeout = self.drain_timeout;
         config.cluster.slots = self.slots;
+        config.cluster.bundles = self.bundles;
         config.memory_bytes = self.memory.as_u64();
         config.tree.memory_bytes =
             self.tree_memory.unwrap_or(self.memory).min(self.memory).as_u64();

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use serde_json::{Value, json};
+use tidemark_bundle::Bundles;
+use tidemark_cluster::uses_bundles;
 use tidemark_env::Env;
 use tidemark_protocol::{Family, Offset, PartitionId};
 use tidemark_tree::{Config, FileSummary, Forest, ManifestSummary, partition_of};
@@ -31,7 +33,10 @@ pub async fn run(Args { object, bucket, output }: Args) -> anyhow::Result<ExitCo
     let usage = "name JOB/STORE/NUMBER, or a path that starts with manifests/ or files/";
     let partition = named.or(partition_of(&object)).ok_or_else(|| Exit::Usage.because(usage))?;
     let env = Env::system();
-    let forest = Forest::new(env.clone(), bucket.open(&env).await?, None, Config::default());
+    let storage = bucket.open(&env).await?;
+    let bundles =
+        uses_bundles(&storage, false).await?.then(|| Bundles::for_tool(env.clone(), &storage));
+    let forest = Forest::with_bundles(env.clone(), storage, None, Config::default(), bundles);
     if is_file {
         let unnamed =
             format!("the manifest of {partition} does not name this file, so no read needs it");

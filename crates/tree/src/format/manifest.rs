@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
+use tidemark_bundle::StoredPiece;
 use tidemark_protocol::{Format, Generation, Offset, PartitionId, sum_fields};
 
 use super::checksum::{CHECKSUM_BYTES, append_checksum, encode_with_checksum, verify_checksum};
@@ -397,6 +398,9 @@ pub struct StoredManifestUpdate {
     /// Set in place of the manifest, for a follower that has that: its generation.
     #[prost(uint64, tag = 4)]
     pub generation: u64,
+    /// Where the manifest's small files were at its commit, if they are in bundles.
+    #[prost(message, repeated, tag = 5)]
+    pub pieces: Vec<StoredPiece>,
 }
 
 impl StoredManifestUpdate {
@@ -407,7 +411,11 @@ impl StoredManifestUpdate {
     /// As [`Manifest::count_entries`], for its manifest and its upcoming files.
     pub fn count_entries(checksummed: &[u8]) -> Result<usize, Problem> {
         let update = without_checksum(checksummed).ok_or(MALFORMED)?;
-        let counts = sum_fields(update, &[1], Manifest::count_entries).zip(count_list(update, 2));
+        let counts = sum_fields(update, &[1], Manifest::count_entries).zip(sum_fields(
+            update,
+            &[2, 5],
+            |_| Some(1),
+        ));
         counts.map(|(named, upcoming)| named + upcoming).ok_or(MALFORMED)
     }
 

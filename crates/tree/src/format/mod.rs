@@ -15,7 +15,6 @@ mod image_part;
 mod index;
 mod index_filter;
 mod live_files;
-mod location;
 mod lz4_prefix;
 mod manifest;
 mod manifest_head;
@@ -45,7 +44,6 @@ pub(crate) use self::image_part::{BundledIndex, ImagePart};
 pub(crate) use self::index::{BlockHandle, Index, IndexGroup};
 pub(crate) use self::index_filter::IndexFilter;
 pub(crate) use self::live_files::{Kept, NamesFiles, live_files};
-pub(crate) use self::location::Location;
 pub(crate) use self::manifest::{
     FlushId, HOT_SET_REVISION, HotSetInfo, MAX_RUNS, Manifest, Predecessor, RunInfo, SetAside,
     StoredManifestUpdate,
@@ -54,7 +52,7 @@ pub(crate) use self::manifest_head::Stamp;
 pub(crate) use self::manifest_lineage::Lineage;
 pub(crate) use self::manifest_outline::Outline;
 pub use self::partition_meta::{PartitionMeta, Replay};
-pub use self::paths::{COMMIT_FOLDERS, MANIFESTS, job_of, manifest_path, partition_of};
+pub use self::paths::{COMMIT_FOLDERS, MANIFESTS, file_path, job_of, manifest_path, partition_of};
 pub(crate) use self::paths::{FENCES, Paths};
 pub(crate) use self::result_page::PageBuilder;
 pub use self::result_page::Row;

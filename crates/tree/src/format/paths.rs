@@ -1,12 +1,12 @@
 //! The paths of a partition's objects in the bucket.
 
+use tidemark_bundle::FileId;
 use tidemark_protocol::PartitionId;
 
 use super::abbreviated_key;
-use super::location::Location;
 use super::manifest::{Manifest, UNKNOWN_FORMAT};
 use super::manifest_outline::Outline;
-use super::sst_meta::{SstId, SstMeta};
+use super::sst_meta::SstId;
 use crate::error::{Error, Problem};
 
 /// The folder of all manifests.
@@ -48,10 +48,6 @@ impl Paths {
         [self.folder.as_str(), &id.to_string()].join("/")
     }
 
-    pub fn locate(&self, file: &SstMeta) -> Location<'static> {
-        Location::of(self.file(file.id()), file)
-    }
-
     /// The inverse of [`Paths::file`].
     pub fn file_id(&self, path: &str) -> Option<SstId> {
         SstId::parse(path.strip_prefix(&self.folder)?.strip_prefix('/')?)
@@ -78,6 +74,11 @@ impl Paths {
 /// Where the partition's manifest is in the bucket.
 pub fn manifest_path(partition: &PartitionId) -> String {
     format!("{MANIFESTS}/{partition}")
+}
+
+/// The name of one of the partition's files, by its generation and its nonce.
+pub fn file_path(partition: &PartitionId, file: FileId) -> String {
+    Paths::new(partition.clone()).file(file.into())
 }
 
 /// What follows the folders in the path of a manifest, a file or a folder of either: `JOB/...`.

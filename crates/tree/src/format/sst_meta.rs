@@ -1,6 +1,7 @@
 use std::fmt;
 use std::ops::Range;
 
+use tidemark_bundle::FileId;
 use tidemark_protocol::{Generation, Prefix, Tag, Timestamp};
 
 use super::abbreviated_key;
@@ -33,6 +34,18 @@ impl SstId {
     pub fn of_copy(&self, generation: Generation, random: u32) -> Self {
         let mixed = u64::from(random) << 32 | u64::from(random ^ self.seed(0));
         Self { generation, nonce: mixed ^ spread(generation) }
+    }
+}
+
+impl From<SstId> for FileId {
+    fn from(id: SstId) -> Self {
+        (id.generation.0, id.nonce)
+    }
+}
+
+impl From<FileId> for SstId {
+    fn from((generation, nonce): FileId) -> Self {
+        Self { generation: Generation(generation), nonce }
     }
 }
 

@@ -8,15 +8,17 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidemark_protocol::{Generation, Name, PartitionId, TaskId, Timestamp, wire};
 
-pub use self::listing::{StoredPartition, Unsettled, describe, find_damaged_file};
+pub use self::listing::{StoredPartition, describe, find_damaged_file};
 use crate::constants::{LISTED_BYTES, PARTITION_LIST_BYTES};
 use crate::error::Error;
 use crate::format::{
     Manifest, NamesFiles, PartitionMeta, Paths, Snapshot, SstMeta, live_files, partition_of,
     verify_file,
 };
-use crate::manifest::{Decoding, ManifestStore, list_files};
+pub use crate::manifest::Unsettled;
+use crate::manifest::{Decoding, ManifestStore, Scope, list_files};
 use crate::resources::{Priority, Resources};
+use crate::sst::{PartitionIo, Sst};
 
 /// A manifest.
 #[derive(Clone, Debug, Default)]
@@ -107,28 +109,24 @@ impl PartitionList {
     }
 }
 
-/// The partitions that have an object in any of `folders`.
+/// The first partitions of `scope`, at or after `from`.
 pub async fn list_partitions(
+    store: &dyn ManifestStore,
     resources: &Resources,
-    folders: &[&str],
-    job: Option<&Name>,
+    scope: Scope<'_>,
     from: Option<ListPosition>,
 ) -> Result<PartitionList, Error> {
     let (part, most_bytes) = PARTITION_LIST_BYTES;
     let max_bytes = (resources.config.memory_bytes / part).clamp(4 * LISTED_BYTES.0, most_bytes);
     let list = Arc::new(Mutex::new(PartitionList::default()));
     let shared = list.clone();
-    let visit = Arc::new(move |path: &str| {
-        let position = partition_of(path).map(|id| ((id.task.job, id.store), id.task.index));
-        if let Some(position) = position.filter(|it| Some(it) >= from.as_ref()) {
+    let visit = Arc::new(move |id: PartitionId| {
+        let position = ((id.task.job, id.store), id.task.index);
+        if Some(&position) >= from.as_ref() {
             shared.lock().add(position, max_bytes);
         }
     });
-    for &folder in folders {
-        let folder = job.map_or(folder.into(), |job| format!("{folder}/{job}"));
-        let walked = resources.storage.walk(&folder, visit.clone()).await;
-        walked.map_err(|error| Error::Unavailable(error.to_string()))?;
-    }
+    store.walk(resources, scope, visit).await?;
     Ok(std::mem::take(&mut *list.lock()))
 }
 
@@ -221,16 +219,16 @@ pub async fn find_garbage(
 /// See [`Forest::check_file`](crate::Forest::check_file).
 pub async fn check_file(
     store: &dyn ManifestStore,
-    resources: &Resources,
+    resources: &Arc<Resources>,
     path: &str,
 ) -> Result<Option<FileSummary>, Error> {
     let Some(paths) = partition_of(path).map(Paths::new) else { return Ok(None) };
     let manifest = store.read(resources, &paths, Priority::Read).await?;
     let mut files = manifest.iter().flat_map(Manifest::named_files);
     let Some(meta) = files.find(|meta| paths.file(meta.id()) == path) else { return Ok(None) };
-    let at = paths.locate(meta);
-    let read = resources.storage.get_range(&at.object, at.range_to_verify(), || async { true });
-    let bytes = read.await.map_err(|error| Error::from_storage(path, error))?;
+    let io =
+        PartitionIo::new(resources.clone(), Arc::default(), Paths::new(paths.partition.clone()));
+    let bytes = Sst::open(&io, meta.clone()).fetch_to_verify(Priority::Background).await?;
     verify_file(meta, &bytes).map_err(|problem| Error::corrupt(path, problem))?;
     Ok(Some(summarize(&paths, meta)))
 }

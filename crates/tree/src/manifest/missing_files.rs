@@ -46,7 +46,9 @@ impl MissingFiles {
     pub async fn check(&self, current: impl FnOnce() -> Arc<SuperVersion>) -> Result<(), Error> {
         let (mut ids, version) = (self.ids.lock().await, current());
         let io = &version.io;
-        *ids = &*ids & &version.file_ids();
+        // A piece is there for as long as the primary has it open, although the next manifest may not name it.
+        let objects = version.objects().filter(|file| !file.is_piece());
+        *ids = &*ids & &objects.map(|file| file.meta.id()).collect();
         if !ids.is_empty() {
             let listing = list_files(&io.resources, &io.paths);
             match io.resources.env.timeout(CLAIM_LISTING_TIMEOUT, listing).await {
@@ -74,11 +76,30 @@ async fn remove_readable(io: &PartitionIo, ids: &mut BTreeSet<SstId>) -> Result<
     Ok(())
 }
 
-/// All the files in the partition's folder, whether the manifest names them or not.
+/// All the partition's files in the bucket, whether the manifest names them or not.
 pub async fn list_files(resources: &Resources, paths: &Paths) -> Result<Vec<SstId>, Error> {
-    let listed = resources.storage.list(&paths.folder).await;
-    let listed = listed.map_err(|error| Error::Unavailable(error.to_string()))?;
-    Ok(listed.iter().filter_map(|object| paths.file_id(&object.path)).collect())
+    let (mut files, has_objects) = list_pieces(resources, paths).await?;
+    if has_objects {
+        let listed = resources.storage.list(&paths.folder).await;
+        let listed = listed.map_err(|error| Error::Unavailable(error.to_string()))?;
+        files.extend(listed.iter().filter_map(|object| paths.file_id(&object.path)));
+    }
+    Ok(files)
+}
+
+/// Those that are in bundles, and whether there can be others.
+async fn list_pieces(resources: &Resources, paths: &Paths) -> Result<(Vec<SstId>, bool), Error> {
+    let Some(bundles) = &resources.bundles else { return Ok((Vec::new(), true)) };
+    let entry = bundles.read_nearby(&paths.partition).await?.unwrap_or_default();
+    Ok((entry.pieces.iter().map(|&(file, _)| file.into()).collect(), entry.has_objects))
+}
+
+/// Listings may fail, and a folder full of orphans may take longer than a claim has, though only a primary can
+/// empty it. Its SSTs then count as missing until they are found.
+pub(super) async fn list_files_for_claim(io: &PartitionIo) -> Vec<SstId> {
+    let listing = list_files(&io.resources, &io.paths);
+    let listed = io.resources.env.timeout(CLAIM_LISTING_TIMEOUT, listing).await;
+    listed.ok().and_then(Result::ok).unwrap_or_default()
 }
 
 /// Those of `files` that are not `listed`.

@@ -3,13 +3,14 @@
 //! A node has one [`ManifestStore`], and gives it the commits of all its partitions. So a store may write
 //! many of them together, and keep the files of many partitions in one object.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tidemark_env::Instant;
-use tidemark_protocol::Generation;
+use tidemark_protocol::{Generation, Name, Offset, PartitionId};
 use tidemark_storage::Object;
 use tokio::sync::watch;
 
@@ -17,10 +18,10 @@ use super::decoding::Decoding;
 use super::missing_files::MissingFiles;
 use super::version_set::VersionSet;
 use crate::error::Error;
-use crate::format::{Manifest, PartitionMeta, Paths, Replay};
+use crate::format::{Fence, Manifest, Outline, PartitionMeta, Paths, Replay};
 use crate::resources::{Charge, ManifestGets, Priority, Resources};
 use crate::row_cache::SuperVersion;
-use crate::sst::Sst;
+use crate::sst::{PartitionIo, Sst};
 use crate::version::Version;
 
 /// A manifest as it is stored. If it is large it comes with a charge, to be kept until it is decoded.
@@ -64,12 +65,69 @@ pub trait ManifestStore: Send + Sync {
         may_claim: MayClaim<'_>,
     ) -> Result<Claimed, Error>;
 
-    /// For each of `objects`, in any order, whether a stored manifest names a file in it.
+    /// As [`ManifestStore::load`], for a listing.
+    async fn describe(
+        &self,
+        resources: &Resources,
+        paths: &Paths,
+        decoding: Decoding,
+    ) -> Result<Option<Described>, Error>;
+
+    /// Shows `visit` the partitions of `scope`, in any order, and some of them twice.
+    async fn walk(
+        &self,
+        resources: &Resources,
+        scope: Scope<'_>,
+        visit: Arc<dyn Fn(PartitionId) + Send + Sync>,
+    ) -> Result<(), Error>;
+
+    /// Whether a claim could replace a manifest that is corrupt.
+    async fn has_sound_spare(&self, _: &VersionSet) -> Result<bool, Error> {
+        Ok(false)
+    }
+
+    /// What is known of a partition beside its manifest, which may be corrupt or an old copy.
+    async fn fetch_fence(&self, _: &PartitionIo) -> Result<Fence, Error> {
+        Ok(Fence::default())
+    }
+
+    /// For each of `objects`, in any order, whether a stored manifest names a file in it. One that cannot exist may
+    /// be left out.
     async fn is_live(
         &self,
         resources: &Resources,
         objects: &[String],
     ) -> Vec<(String, Result<bool, Error>)>;
+}
+
+/// Which partitions a listing is for.
+#[derive(Clone, Copy)]
+pub enum Scope<'a> {
+    /// Those of one job or of all, with those that have lost their manifests.
+    Job(Option<&'a Name>),
+    /// Those that have a manifest, and at least those of these slots.
+    Slots(Option<&'a BTreeSet<u32>>),
+}
+
+/// A manifest, for a listing.
+pub struct Described {
+    pub loaded: Loaded,
+    pub outline: Outline,
+    /// How far its log may be trimmed, if its files are sound.
+    pub trim_limit: Offset,
+    pub unsettled: Unsettled,
+}
+
+/// What a spare has that its manifest lacks: that was copied back by hand, or has a release that is not confirmed yet.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Unsettled {
+    /// A listing can go by the manifest.
+    #[default]
+    Nothing,
+    /// Later rows of a store that the listing shows anyway.
+    Rows,
+    /// Snapshots that were asked for, or the store itself. A listing would leave them out.
+    Entries,
 }
 
 /// What a claim makes of the manifest that it finds.
@@ -97,6 +155,17 @@ pub struct Claimed {
 /// *confirmed*, so that it would outlive the loss of any one object.
 #[async_trait]
 pub trait Committer: Send + Sync {
+    /// Adds to the `manifest` of `next` what this store needs beside it.
+    fn annotate(
+        &self,
+        manifest: Manifest,
+        _base: &Version,
+        _next: &Version,
+        _added: &[Arc<Sst>],
+    ) -> Manifest {
+        manifest
+    }
+
     /// Outlasts any outage. One at a time, and none after one that has failed or was dropped.
     ///
     /// It clears the obsolete marks of the added files before a manifest may name them, and sets them again only on
@@ -114,7 +183,7 @@ pub trait Committer: Send + Sync {
     async fn settle(&self, own: &Version) -> bool;
 
     /// In place of a last commit: tries to replace `own` with a `manifest` that a claim has set aside.
-    async fn put_back(&self, own: &Version, manifest: Bytes);
+    async fn put_back(&self, _own: &Version, _manifest: Bytes) {}
 }
 
 /// A step from one manifest to the next.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tidemark_bundle::StoredPiece;
 use tidemark_protocol::{Generation, Incarnation, Offset};
 use tokio::sync::watch;
 
@@ -39,6 +40,7 @@ struct State {
     offset: Offset,
     dropped: bool,
     manifest: Bytes,
+    pieces: Vec<StoredPiece>,
     manifest_serial: u64,
     generation: Generation,
     /// By the number of their compaction.
@@ -65,8 +67,10 @@ impl UpdateFeed {
         meta: &PartitionMeta,
         generation: Generation,
         manifest: Bytes,
+        pieces: Vec<StoredPiece>,
     ) {
         let mut state = self.state.lock();
+        state.pieces = pieces;
         (state.incarnation, state.offset, state.dropped, state.manifest) =
             (meta.incarnation, meta.offset, meta.dropped, manifest);
         (state.generation, state.manifest_serial) = (generation, state.manifest_serial + 1);
@@ -101,11 +105,16 @@ impl UpdateFeed {
             manifest: Bytes::new(),
             upcoming,
             generation: state.generation.0,
+            pieces: Vec::new(),
         };
         let without_manifest = update.to_bytes();
-        let bytes =
-            StoredManifestUpdate { manifest: state.manifest.clone(), generation: 0, ..update }
-                .to_bytes();
+        let bytes = StoredManifestUpdate {
+            manifest: state.manifest.clone(),
+            generation: 0,
+            pieces: state.pieces.clone(),
+            ..update
+        }
+        .to_bytes();
         self.updates.send_replace(ManifestUpdate {
             incarnation,
             offset,

@@ -150,17 +150,27 @@ impl VersionSet {
             None if open_bytes.is_some() => return Err(Error::missing(&io.paths.manifest)),
             None => return Ok((None, None)),
         };
+        let charge = self.admit(&object.bytes, open_bytes, decoding).await?;
+        Ok((Some(object), charge))
+    }
+
+    /// Makes room for the files of a `manifest`, of which `open_bytes` are open. Many new ones come with a charge.
+    pub(super) async fn admit(
+        &self,
+        manifest: &[u8],
+        open_bytes: Option<u64>,
+        decoding: Option<Charge>,
+    ) -> Result<Option<Charge>, Error> {
         // The caller reports one that is corrupt.
-        let size_bytes = match io.paths.parse_manifest(&object.bytes) {
+        let size_bytes = match self.io.paths.parse_manifest(manifest) {
             Ok(manifest) => self.make_room_for(&manifest, Need::Serving)?,
             Err(_) => 0,
         };
         drop(decoding);
-        let charge = match size_bytes.saturating_sub(open_bytes.unwrap_or(0)) {
-            ..=FEW_FILES_BYTES => None,
-            new_bytes => Some(manifests.charge(new_bytes, true).await?),
-        };
-        Ok((Some(object), charge))
+        match size_bytes.saturating_sub(open_bytes.unwrap_or(0)) {
+            ..=FEW_FILES_BYTES => Ok(None),
+            new_bytes => self.io.resources.manifests.charge(new_bytes, true).await.map(Some),
+        }
     }
 
     /// Counts the files of a manifest that this replica is about to load, and returns their count in bytes.

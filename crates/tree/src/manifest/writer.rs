@@ -111,7 +111,8 @@ impl ManifestWriter {
         let next = next.without_outgrown_hot_set(base.run_bytes());
         let (mut added, began) = (next.added_since(&base), io.resources.env.now());
         added.extend_from_slice(uploads);
-        let bytes = encode(&base, &next, &added);
+        let manifest = self.committer.annotate(next.to_manifest(), &base, &next, &added);
+        let bytes = manifest.encode(&io.paths.partition, io.resources.env.random());
         drop(copying);
         *in_doubt = true;
         let on_stored = &|next| {
@@ -277,7 +278,8 @@ impl ManifestWriter {
         let (version, _) = self.versions.switch_to_stored(version, None);
         self.current.store(version.clone());
         if let Some(meta) = &version.meta {
-            self.updates.announce_manifest(meta, version.generation, bytes);
+            let pieces = version.objects().filter_map(|file| file.stored_piece()).collect();
+            self.updates.announce_manifest(meta, version.generation, bytes, pieces);
         }
         version
     }
@@ -308,19 +310,7 @@ fn delete_obsolete(base: &Version, next: &Version, uploads: &[Arc<Sst>]) {
     // A file that is only kept has no handle, which would remember that its delete may overtake a PUT.
     for file in base.files_not_in(next).iter().chain(uploads) {
         if file.is_in_doubt() && live.contains(&file.meta.id()) {
-            io.resources.obsolete_files.delete_after_put_timeout(file.location().object.into());
+            io.resources.obsolete_files.delete_after_put_timeout(file.path.clone());
         }
     }
-}
-
-/// The manifest of `next`, with what a claim needs should it land late.
-fn encode(base: &Version, next: &Version, added: &[Arc<Sst>]) -> Bytes {
-    let (io, mut manifest) = (&next.io, next.to_manifest());
-    let ssts = added.iter().filter(|file| file.meta.has_blocks());
-    manifest.added = ssts.map(|file| file.meta.nonce).collect();
-    let offset = |version: &Version| version.meta.as_ref().map(|meta| meta.offset);
-    if !added.is_empty() && offset(next) != offset(base) {
-        manifest = manifest.undoable_to(base.to_manifest());
-    }
-    manifest.encode(&io.paths.partition, io.resources.env.random())
 }

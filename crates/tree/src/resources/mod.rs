@@ -28,6 +28,7 @@ mod weak_registry;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
+use tidemark_bundle::Bundles;
 use tidemark_env::{Env, Instant, Spawned};
 use tidemark_limits::ByteSemaphore;
 use tidemark_protocol::{Format, Name};
@@ -73,6 +74,8 @@ use crate::constants::{
 pub struct Resources {
     pub env: Env,
     pub storage: Storage,
+    /// If the node commits in bundles. They have its small files too.
+    pub bundles: Option<Bundles>,
     pub disk: Option<Arc<dyn FileCache>>,
     pub config: Config,
     pub memory: Arc<MemoryBudget>,
@@ -134,6 +137,7 @@ impl Resources {
         let gets = GetScheduler::new(env.clone(), config.gets_per_s);
         Self {
             storage: storage.with_limiter(),
+            bundles: None,
             file_lists: FileListBudget::new(config.file_list_bytes, config.file_bytes as u64),
             refused_at: Mutex::default(),
             open_file_bytes: Gauge::default(),

@@ -8,7 +8,6 @@ use tidemark_storage::Error as StorageError;
 use tokio::sync::mpsc;
 
 use super::partition_io::PartitionIo;
-use crate::error::Error;
 use crate::resources::{Counter, Priority, Resources};
 
 /// The most hedges for one GET.
@@ -24,18 +23,17 @@ pub(super) async fn get_range(
     path: &str,
     range: Range<u64>,
     priority: Priority,
-) -> Result<Bytes, Error> {
+) -> Response {
     let counter = if priority.is_read() { Counter::MissGets } else { Counter::BackgroundGets };
     io.stats.count(counter, 1);
     io.resources.hedges.earn();
-    let bytes = if priority.is_read() && range.end - range.start <= MAX_HEDGED_BYTES {
+    if priority.is_read() && range.end - range.start <= MAX_HEDGED_BYTES {
         get_hedged(io, path, range).await
     } else {
         let permit = || async { io.get_permit(priority).await.is_ok() };
         let _connection = io.resources.connections.acquire().await;
         io.resources.storage.get_range(path, range, permit).await
-    };
-    bytes.map_err(|error| Error::from_storage(path, error))
+    }
 }
 
 async fn get_hedged(io: &Arc<PartitionIo>, path: &str, range: Range<u64>) -> Response {

@@ -190,6 +190,7 @@ impl History {
         let config = Config {
             fill_bytes_per_s: None,
             file_list_bytes: u64::MAX,
+            piece_bytes: 0,
             stage_files: 8,
             hot_set_age: Duration::from_millis(200),
             memory_bytes: dice.pick(&[20 << 10, 1 << 20, 1 << 30]),

@@ -76,11 +76,14 @@ impl Nodes {
 
     /// Kills all nodes, and lets none start. `None` if that was done already.
     pub(crate) fn stop_all(&self) -> Option<()> {
+        self.forbid_starts().map(|()| self.alive().iter().for_each(Process::kill))
+    }
+
+    pub(crate) fn forbid_starts(&self) -> Option<()> {
         if self.0[0].lock().stopped {
             return None;
         }
         self.0.iter().for_each(|machine| machine.lock().stopped = true);
-        self.alive().iter().for_each(Process::kill);
         Some(())
     }
 

@@ -7,38 +7,55 @@ use std::sync::{Arc, OnceLock};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tidemark_bundle::BundleId;
 use tidemark_env::Pool;
 use tidemark_storage::{Bucket, Condition, Error, Listed, Object, Tag};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::failpoints::Failpoint;
 use crate::machine::{Host, Outage, Process, Requests, remote_call};
-use crate::oracle::{manifests, restores, snapshots};
+use crate::oracle::{bundles, manifests, restores, snapshots};
 use crate::world::World;
 
 /// What the bucket holds. As a [`Bucket`] it answers at once and never fails.
 #[derive(Default)]
-pub(crate) struct Objects(Mutex<BTreeMap<String, Object>>);
+pub(crate) struct Objects {
+    stored: Mutex<BTreeMap<String, Object>>,
+    /// The manifests and pieces of bundles, each under its own name. Only the oracle sees them.
+    pub(crate) unpacked: Mutex<BTreeMap<String, Bytes>>,
+}
 
 impl Objects {
+    /// As the oracle sees it.
     pub(crate) fn object(&self, path: &str) -> Option<Object> {
-        self.0.lock().get(path).cloned()
+        let unpacked = || self.unpacked.lock().get(path).cloned();
+        self.stored(path).or_else(|| Some(Object { bytes: unpacked()?, tag: Tag::default() }))
+    }
+
+    /// As a node sees it.
+    pub(crate) fn stored(&self, path: &str) -> Option<Object> {
+        self.stored.lock().get(path).cloned()
     }
 
     /// Sets or removes an object directly, as an operator or a fault would.
     pub(crate) fn tamper(&self, path: &str, object: Option<Object>) {
         match object {
-            Some(object) => self.0.lock().insert(path.to_owned(), object),
-            None => self.0.lock().remove(path),
+            Some(object) => self.stored.lock().insert(path.to_owned(), object),
+            None => self.stored.lock().remove(path),
         };
     }
 
+    /// As the oracle sees them.
     pub(crate) fn paths(&self) -> Vec<String> {
-        self.0.lock().keys().cloned().collect()
+        self.stored_paths().into_iter().chain(self.unpacked.lock().keys().cloned()).collect()
+    }
+
+    pub(crate) fn stored_paths(&self) -> Vec<String> {
+        self.stored.lock().keys().cloned().collect()
     }
 
     fn read(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error> {
-        let object = self.object(path).ok_or(Error::NotFound)?;
+        let object = self.stored(path).ok_or(Error::NotFound)?;
         if unless == Some(&object.tag) { Err(Error::ConditionFailed) } else { Ok(object) }
     }
 
@@ -65,7 +82,7 @@ impl Objects {
 
     fn listing(&self, prefix: &str) -> Vec<Listed> {
         let folder = format!("{}/", prefix.trim_end_matches('/'));
-        let objects = self.0.lock();
+        let objects = self.stored.lock();
         let inside =
             objects.iter().filter(|(path, _)| prefix.is_empty() || path.starts_with(&folder));
         let line = |(path, Object { bytes, tag }): (&String, &Object)| Listed {
@@ -115,13 +132,15 @@ impl BucketClient {
         request: impl FnOnce(&World, &str) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let (node, path) = (self.node.clone(), path.to_owned());
-        if tidemark_tree::partition_of(&path).is_some() {
+        if tidemark_tree::partition_of(&path).is_some() || BundleId::of_path(&path).is_some() {
             self.world.trace.count("partition request");
         }
         let (host, outages) = (node.host, &self.world.outages);
         let kind = match verb {
             "LIST" => Requests::Listings,
-            "PUT" if path.starts_with("files/") => Requests::Uploads,
+            "PUT" if path.starts_with("files/") || BundleId::of_path(&path).is_some() => {
+                Requests::Uploads
+            }
             _ if verb.starts_with("GET") => Requests::Gets,
             _ => Requests::All,
         };
@@ -149,9 +168,12 @@ impl BucketClient {
 
     /// Lets a failpoint pause the node just before its request leaves.
     async fn reach(&self, point: Failpoint, path: &str) {
-        if let Some(partition) = tidemark_tree::partition_of(path)
-            && self.world.failpoints.trigger(point, &self.node, partition.task.index as usize)
-        {
+        // A bundle is of every task.
+        let mut tasks = match tidemark_tree::partition_of(path) {
+            Some(partition) => partition.task.index as usize..partition.task.index as usize + 1,
+            None => 0..BundleId::of_path(path).map_or(0, |_| self.world.plan.tasks),
+        };
+        if tasks.any(|task| self.world.failpoints.trigger(point, &self.node, task)) {
             tidemark_env::yield_now().await;
         }
     }
@@ -187,7 +209,7 @@ impl Bucket for BucketClient {
             Condition::Absent => (true, None),
             Condition::Is(tag) => (false, Some(tag.clone())),
         };
-        if expected.is_some() {
+        if expected.is_some() || BundleId::of_path(path).is_some() {
             self.reach(Failpoint::WritingManifest, path).await;
         } else if self.world.executor.running_on() == Some(Pool::Compaction) {
             self.reach(Failpoint::Compacting, path).await;
@@ -207,6 +229,7 @@ impl Bucket for BucketClient {
             world.trace.absorb(tag.etag.as_deref().unwrap_or_default().as_bytes());
             manifests::written(world, &node, sender, (path, replaced));
             snapshots::written(world, sent_ms, path);
+            bundles::written(world, &node, sent_ms, path);
             Ok(tag)
         };
         self.world.uploads.note_sent(path);
@@ -225,7 +248,7 @@ impl Bucket for BucketClient {
         let (paths, node) = (Vec::from_iter(paths.iter().map(sent)), self.node.clone());
         let delete = move |world: &World, _: &str| {
             for (path, sender) in &paths {
-                let object = world.objects.object(path);
+                let object = world.objects.stored(path);
                 world.objects.tamper(path, None);
                 if object.is_none() && world.uploads.take_doubt(path) {
                     world.trace.count("second delete");
@@ -233,6 +256,7 @@ impl Bucket for BucketClient {
                 manifests::deleted(world, &node, *sender, path, object);
                 snapshots::deleted(world, path);
             }
+            bundles::deleted(world, &node, paths.iter().map(|(path, _)| path));
             Ok(())
         };
         self.call("DELETE from", first, delete).await

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use crate::actors::ensure_running;
 use crate::constants::{CONVERGENCE_TIMEOUT, ORPHAN_SCAN_TIMEOUT, SILENCE, STOPPED_COPY_KEPT};
+use crate::oracle::bundles;
 use crate::oracle::{manifests, snapshots};
 use crate::plan::Partition;
 use crate::world::World;
@@ -62,6 +63,7 @@ pub(crate) async fn check(world: &Arc<World>) {
     }
     expect(world, "an orphan stays", || manifests::orphans(world).pop()).await;
     expect(world, "an orphan stays", || snapshots::any_orphan(world)).await;
+    expect(world, "a bundle stays", || bundles::any_garbage(world)).await;
     snapshots::audit_all(world);
     falls_silent(world).await;
 }

@@ -1,6 +1,7 @@
 //! Decides what is right, from the log and from what passes over the wire and into the bucket.
 
 pub(crate) mod allowed_errors;
+pub(crate) mod bundles;
 pub(crate) mod convergence;
 pub(crate) mod manifests;
 mod model;
@@ -10,6 +11,7 @@ mod rpc_checker;
 pub(crate) mod snapshots;
 mod spares;
 pub(crate) mod teardown;
+mod unpacked;
 pub(crate) mod uploads;
 
 pub(crate) use self::model::{History, State, Update};

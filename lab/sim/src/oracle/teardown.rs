@@ -6,8 +6,10 @@ use std::sync::Arc;
 use tidemark_storage::Object;
 
 use crate::actors::ensure_running;
+use crate::bundle_faults;
 use crate::constants::MAX_NODES;
 use crate::machine::{Disk, Host, Process};
+use crate::oracle::bundles;
 use crate::oracle::convergence::{expect, falls_silent};
 use crate::oracle::{manifests, snapshots};
 use crate::plan::Partition;
@@ -31,6 +33,7 @@ pub(crate) async fn drop_before_a_restart(world: &Arc<World>) {
         let stopped = stop_nodes(world).await;
         if world.nodes.alive().is_empty() && corrupt.is_none() && rng.one_in(3) {
             corrupt = corrupt_manifest(world, world.plan.any_partition(rng));
+            bundle_faults::damage_for_good(world);
         }
         // One by one, so that slots move on before their first primary has scanned them for
         // orphans.
@@ -45,6 +48,7 @@ pub(crate) async fn drop_before_a_restart(world: &Arc<World>) {
     let stays = || manifests::orphans(world).into_iter().find(is_sound);
     expect(world, "an orphan stays after a restart", stays).await;
     expect(world, "an orphan stays after a restart", || snapshots::any_orphan(world)).await;
+    expect(world, "a bundle stays after a restart", || bundles::any_garbage(world)).await;
     falls_silent(world).await;
     // A dead node's last write may have replaced it since, and was checked as any other.
     if let Some(Corrupt { path, whole, .. }) = corrupt
@@ -113,7 +117,7 @@ struct Corrupt {
 
 fn corrupt_manifest(world: &World, partition: Partition) -> Option<Corrupt> {
     let path = format!("manifests/{}", partition.id());
-    let whole = world.objects.object(&path)?;
+    let whole = world.objects.stored(&path)?;
     let mut corrupt = world.rng.one_in(2).then(|| whole.clone());
     corrupt.iter_mut().for_each(|object| object.bytes = world.rng.corrupt(&object.bytes));
     world.note(format_args!("{path} is {}", if corrupt.is_some() { "corrupt" } else { "removed" }));

@@ -13,13 +13,13 @@ use super::fence_writer::FenceWriter;
 use super::fetch::fetch_manifest;
 use super::file_copies::{Copies, with_copies};
 use super::spare::Spare;
-use crate::constants::CLAIM_LISTING_TIMEOUT;
 use crate::error::Error;
 use crate::format::{
     Fence, FlushId, Kept, Manifest, PartitionMeta, Predecessor, Replay, SetAside, SstId, SstMeta,
 };
-use crate::manifest::missing_files::{MissingFiles, list_files, unlisted};
+use crate::manifest::missing_files::{MissingFiles, list_files, list_files_for_claim, unlisted};
 use crate::manifest::store::{Claimed, MayClaim, Tombstone};
+use crate::manifest::tombstone::drop_unopened;
 use crate::manifest::{Decoding, VersionSet};
 use crate::resources::Priority;
 use crate::version::Version;
@@ -148,24 +148,8 @@ pub async fn drop_unloaded(
     let spare = Spare::fetch(versions, found.as_ref(), Priority::Read).await?;
     take_over(versions, (found, spare, fence), may_claim, purpose, |found, _, _| {
         let found = found.filter(|it| Some(&it.tag) == tag.as_ref()).ok_or(Error::TooManyFiles)?;
-        let Manifest { generation, version, lineage, meta, purged, kept, .. } =
-            match decoding.is_whole(&found.bytes) {
-                true => io.paths.parse_manifest(&found.bytes)?,
-                false => io.paths.parse_outline(&found.bytes)?.head,
-            };
-        let meta = meta.and_then(|meta| tombstone(&meta, generation.max(fenced)));
-        let meta = Some(meta.ok_or(Error::TooManyFiles)?);
-        let flush_id = FlushId(version.saturating_add(1));
-        let kept = Kept { snapshots: kept.snapshots, ..Kept::default() };
-        Ok(Manifest {
-            generation,
-            version,
-            lineage,
-            meta,
-            flush_id,
-            purged,
-            kept,
-            ..Manifest::default()
+        drop_unopened(&io.paths, (&found.bytes, decoding), |meta, generation| {
+            tombstone(meta, generation.max(fenced))
         })
     })
     .await
@@ -234,15 +218,9 @@ async fn check_files(
     let has_copies = found.undo.is_some() && found.lineage.was_claimed_at(found.version);
     let is_late = is_restored && has_copies
         || fence.stored.lineage.has_overtaken(&found.lineage, found.version);
-    let listing = list_files(&io.resources, &io.paths);
-    // Listings may fail, and a folder full of orphans may take longer than a claim has, though only a primary can
-    // empty it. Its SSTs then count as missing until they are found.
     let listed = match is_late {
-        true => listing.await?,
-        false => {
-            let listed = io.resources.env.timeout(CLAIM_LISTING_TIMEOUT, listing).await;
-            listed.ok().and_then(Result::ok).unwrap_or_default()
-        }
+        true => list_files(&io.resources, &io.paths).await?,
+        false => list_files_for_claim(io).await,
     };
     versions.note_later_files(&listed, generation);
     let missing = unlisted(found.ssts().filter(|file| !copies.contains_key(&file.id())), &listed);

@@ -15,11 +15,13 @@ use super::pending_files::PendingFiles;
 use super::spare::Spare;
 use crate::constants::SLOW_COMMIT;
 use crate::error::Error;
+use crate::format::Manifest;
 use crate::manifest::missing_files::MissingFiles;
 use crate::manifest::store::{Claimed, Commit, Committer, OnConfirmed};
 use crate::manifest::version_set::VersionSet;
 use crate::resources::Priority;
 use crate::row_cache::SuperVersion;
+use crate::sst::Sst;
 use crate::version::Version;
 
 pub struct SwapCommitter {
@@ -82,6 +84,23 @@ impl SwapCommitter {
 
 #[async_trait]
 impl Committer for SwapCommitter {
+    /// What a claim needs, should it land late.
+    fn annotate(
+        &self,
+        mut manifest: Manifest,
+        base: &Version,
+        next: &Version,
+        added: &[Arc<Sst>],
+    ) -> Manifest {
+        let ssts = added.iter().filter(|file| file.meta.has_blocks());
+        manifest.added = ssts.map(|file| file.meta.nonce).collect();
+        let offset = |version: &Version| version.meta.as_ref().map(|meta| meta.offset);
+        match !added.is_empty() && offset(next) != offset(base) {
+            true => manifest.undoable_to(base.to_manifest()),
+            false => manifest,
+        }
+    }
+
     async fn commit(&self, commit: Commit<'_>) -> Result<(), Error> {
         let Commit { base, next, bytes, added, began, is_repeatable, on_stored, on_confirmed } =
             commit;

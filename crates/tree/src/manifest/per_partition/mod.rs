@@ -8,27 +8,29 @@ mod committer;
 mod fence_writer;
 mod fetch;
 mod file_copies;
+mod listing;
 mod pending_files;
 mod spare;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::StreamExt;
 use tidemark_protocol::PartitionId;
 
-pub(crate) use self::fence_writer::FenceWriter;
-pub(crate) use self::fetch::fetch_spare;
+use self::fence_writer::FenceWriter;
 use self::fetch::{fetch_manifest, read_manifest};
 pub(super) use self::file_copies::FileCopier;
-pub(crate) use self::spare::Spare;
+use self::spare::Spare;
 use super::decoding::Decoding;
-use super::store::{ClaimFor, Claimed, Loaded, ManifestStore, MayClaim};
+use super::store::{ClaimFor, Claimed, Described, Loaded, ManifestStore, MayClaim, Scope};
 use super::version_set::VersionSet;
 use crate::constants::DELETE_MANIFESTS_AT_ONCE;
 use crate::error::Error;
-use crate::format::{Manifest, Paths, SstId, live_files, partition_of};
+use crate::format::{FENCES, Fence, MANIFESTS, Manifest, Paths, SstId, live_files, partition_of};
 use crate::resources::{ManifestGets, Priority, Resources};
+use crate::sst::PartitionIo;
 
 pub struct PerPartition;
 
@@ -73,6 +75,45 @@ impl ManifestStore for PerPartition {
                     .await
             }
         }
+    }
+
+    async fn describe(
+        &self,
+        resources: &Resources,
+        paths: &Paths,
+        decoding: Decoding,
+    ) -> Result<Option<Described>, Error> {
+        listing::describe(resources, paths, decoding).await
+    }
+
+    /// Their fences tell of those whose manifest is missing.
+    async fn walk(
+        &self,
+        resources: &Resources,
+        scope: Scope<'_>,
+        visit: Arc<dyn Fn(PartitionId) + Send + Sync>,
+    ) -> Result<(), Error> {
+        let (folders, job) = match scope {
+            Scope::Job(job) => (&[MANIFESTS, FENCES][..], job),
+            Scope::Slots(_) => (&[MANIFESTS][..], None),
+        };
+        let visit = Arc::new(move |path: &str| partition_of(path).into_iter().for_each(&*visit));
+        for &folder in folders {
+            let folder = job.map_or(folder.into(), |job| format!("{folder}/{job}"));
+            let walked = resources.storage.walk(&folder, visit.clone()).await;
+            walked.map_err(|error| Error::Unavailable(error.to_string()))?;
+        }
+        Ok(())
+    }
+
+    async fn has_sound_spare(&self, versions: &VersionSet) -> Result<bool, Error> {
+        let spare = Spare::fetch(versions, None, Priority::Read).await?;
+        let _decoding = spare.charge_decoding(&versions.io, None).await?;
+        Ok(spare.parse(&versions.io.paths).is_some())
+    }
+
+    async fn fetch_fence(&self, io: &PartitionIo) -> Result<Fence, Error> {
+        Ok(FenceWriter::fetch(io).await?.stored)
     }
 
     /// It reads one manifest for each partition. One that is corrupt gives an error for each of its files.

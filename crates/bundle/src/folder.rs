@@ -1,0 +1,159 @@
+//! One member's bundles in the bucket: lists them, finds the head, and reads from whichever copy is sound.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{try_join, try_join_all};
+use parking_lot::Mutex;
+use tidemark_env::Env;
+use tidemark_storage::{Error as StorageError, Storage};
+
+use crate::constants::{FIRST_READ_BYTES, LONGEST_LISTING};
+use crate::error::Error;
+use crate::index::Index;
+use crate::names::{Author, BundleId, FOLDERS};
+
+pub(crate) const MISSING: &str = "both its copies are missing";
+
+/// A listing of a member's two folders.
+pub(crate) struct Folder<'a> {
+    storage: &'a Storage,
+    author: Author,
+    /// The size of each copy of each bundle.
+    sizes: BTreeMap<u64, [Option<u64>; 2]>,
+}
+
+/// A member's highest bundle.
+#[derive(Clone, Debug)]
+pub struct Head {
+    /// 0 if it has never had a slot.
+    pub number: u64,
+    /// What it says.
+    pub index: Index,
+}
+
+impl<'a> Folder<'a> {
+    pub async fn list(env: &Env, storage: &'a Storage, author: Author) -> Result<Self, Error> {
+        let (began, folders) = (env.now(), [0, 1].map(|copy| author.folder(copy)));
+        let listings = try_join_all(folders.iter().map(|it| storage.list(it))).await?;
+        if env.now() - began > LONGEST_LISTING {
+            return Err(Error::Unavailable(format!("the listing of {} took too long", folders[0])));
+        }
+        let mut sizes = BTreeMap::<_, [_; 2]>::new();
+        for object in listings.iter().flatten() {
+            if let Some((id, copy)) = BundleId::of_path(&object.path) {
+                sizes.entry(id.number).or_default()[copy] = Some(object.size_bytes);
+            }
+        }
+        Ok(Self { storage, author, sizes })
+    }
+
+    pub fn numbers(&self) -> BTreeSet<u64> {
+        self.sizes.keys().copied().collect()
+    }
+
+    pub fn highest(&self) -> Option<u64> {
+        self.sizes.keys().next_back().copied()
+    }
+
+    pub fn has_both_copies(&self, number: u64) -> bool {
+        self.sizes.get(&number).is_some_and(|sizes| !sizes.contains(&None))
+    }
+
+    /// `NoPointer`: the highest that can be read. One with a single copy, which is corrupt, was never confirmed.
+    /// If it `mends`, the head has both copies afterwards.
+    pub async fn head(&self, mends: bool) -> Result<Option<Head>, Error> {
+        for (&number, sizes) in self.sizes.iter().rev() {
+            // `Refuse`: no bundle is passed over that may have been confirmed.
+            let Some(lacking) = sizes.iter().position(Option::is_none) else {
+                return Ok(Some(Head { number, index: self.index(number).await? }));
+            };
+            let id = self.id(number);
+            let whole = self.storage.get(&id.path(self.storage, 1 - lacking)).await?.bytes;
+            let Ok(index) = Index::check(id, &whole).and_then(|()| Index::parse(id, &whole)) else {
+                continue;
+            };
+            // `Mend`: whoever builds on it may need its pieces for a long time.
+            if mends {
+                self.storage.put(&id.path(self.storage, lacking), whole).await?;
+            }
+            return Ok(Some(Head { number, index }));
+        }
+        Ok(None)
+    }
+
+    pub async fn index(&self, number: u64) -> Result<Index, Error> {
+        let (id, mut problem) = (self.id(number), MISSING);
+        let sizes = self.sizes.get(&number).copied().unwrap_or_default();
+        for (copy, size_bytes) in (0..2).filter_map(|copy| Some((copy, sizes[copy]?))) {
+            let path = id.path(self.storage, copy);
+            match self.read_end(&path, size_bytes).await.map(|end| Index::parse(id, &end)) {
+                Ok(Ok(index)) => return Ok(index),
+                Ok(Err(found)) => {
+                    tracing::error!(
+                        object = path,
+                        problem = found,
+                        "a copy of a bundle is corrupt"
+                    );
+                    problem = found;
+                }
+                Err(StorageError::NotFound) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Err(self.corrupt(number, problem))
+    }
+
+    pub fn corrupt(&self, number: u64, problem: &'static str) -> Error {
+        Error::Corrupt { object: self.id(number).path(self.storage, 0), problem }
+    }
+
+    async fn read_end(&self, path: &str, size_bytes: u64) -> Result<Bytes, StorageError> {
+        let last = async |bytes: u64| match size_bytes {
+            0 => Ok(Bytes::new()),
+            _ => {
+                let range = size_bytes.saturating_sub(bytes)..size_bytes;
+                self.storage.get_range(path, range, || async { true }).await
+            }
+        };
+        let end = last(FIRST_READ_BYTES).await?;
+        match Index::needed_bytes(&end) {
+            Ok(needed) if needed > FIRST_READ_BYTES && needed <= size_bytes => last(needed).await,
+            _ => Ok(end),
+        }
+    }
+
+    fn id(&self, number: u64) -> BundleId {
+        BundleId { author: self.author, number }
+    }
+}
+
+/// `Register`: stores the empty first bundle of a member, before it is admitted. So a rebuilt placement seals it.
+pub async fn register(storage: &Storage, author: Author) -> Result<(), StorageError> {
+    let id = BundleId { author, number: 0 };
+    let bytes = Index::default().encode(id, &[]);
+    let put = async |copy| storage.put(&id.path(storage, copy), bytes.clone()).await;
+    try_join(put(0), put(1)).await.map(drop)
+}
+
+/// Every member that has a bundle.
+pub async fn authors(storage: &Storage) -> Result<BTreeSet<Author>, StorageError> {
+    let authors = Arc::new(Mutex::new(BTreeSet::new()));
+    let found = authors.clone();
+    let visit = Arc::new(move |path: &str| found.lock().extend(Author::of_path(path)));
+    try_join_all(FOLDERS.map(|folder| storage.walk(folder, visit.clone()))).await?;
+    Ok(std::mem::take(&mut *authors.lock()))
+}
+
+/// `None` if it has no bundle. It writes nothing.
+pub async fn head_of(env: &Env, storage: &Storage, author: Author) -> Result<Option<Head>, Error> {
+    Folder::list(env, storage, author).await?.head(false).await
+}
+
+/// The paths of all copies of its bundles.
+pub async fn paths_of(storage: &Storage, author: Author) -> Result<Vec<String>, StorageError> {
+    let folders = [0, 1].map(|copy| author.folder(copy));
+    let listings = try_join_all(folders.iter().map(|it| storage.list(it))).await?;
+    Ok(listings.into_iter().flatten().map(|it| it.path).collect())
+}

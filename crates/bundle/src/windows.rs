@@ -1,0 +1,82 @@
+//! Reads of pieces that nobody waits for. A standby or a successor wants most pieces of a bundle, and at about the
+//! same time, so they share one GET.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::Shared;
+use parking_lot::Mutex;
+use tidemark_env::{Env, Instant, Pool, Spawned};
+use tidemark_storage::{Error, Storage};
+
+use crate::constants::{WINDOW_BYTES, WINDOWS_KEPT};
+
+type Fetch = Shared<Spawned<Result<Bytes, Error>>>;
+
+pub(crate) struct Windows {
+    env: Env,
+    storage: Storage,
+    /// Oldest first.
+    kept: Mutex<VecDeque<Window>>,
+}
+
+struct Window {
+    path: String,
+    start: u64,
+    began: Instant,
+    fetch: Fetch,
+}
+
+impl Windows {
+    pub fn new(env: Env, storage: Storage) -> Self {
+        Self { env, storage, kept: Mutex::default() }
+    }
+
+    /// Shorter than asked for if the object ends first.
+    pub async fn get(&self, path: String, range: Range<u64>) -> Result<Bytes, Error> {
+        let mut bytes = Vec::new();
+        for start in
+            (range.start - range.start % WINDOW_BYTES..range.end).step_by(WINDOW_BYTES as usize)
+        {
+            let window = self.fetch(&path, start).await?;
+            let within = |at: u64| (at.saturating_sub(start) as usize).min(window.len());
+            bytes.extend_from_slice(&window[within(range.start)..within(range.end)]);
+            if (window.len() as u64) < WINDOW_BYTES {
+                break;
+            }
+        }
+        Ok(bytes.into())
+    }
+
+    /// Frees the memory of those that are old.
+    pub fn expire(&self) {
+        let now = self.env.now();
+        let has_failed = |it: &Window| it.fetch.peek().is_some_and(Result::is_err);
+        self.kept.lock().retain(|it| now - it.began < WINDOWS_KEPT.1 && !has_failed(it));
+    }
+
+    fn fetch(&self, path: &str, start: u64) -> Fetch {
+        self.expire();
+        let mut kept = self.kept.lock();
+        if let Some(window) = kept.iter().find(|it| it.start == start && it.path == path) {
+            return window.fetch.clone();
+        }
+        let (storage, object) = (self.storage.clone(), path.to_owned());
+        let get = async move {
+            storage.get_range(&object, start..start + WINDOW_BYTES, || async { true }).await
+        };
+        let fetch = self.env.spawn_on(Pool::Storage, get).shared();
+        if kept.len() == WINDOWS_KEPT.0 {
+            kept.pop_front();
+        }
+        kept.push_back(Window {
+            path: path.into(),
+            start,
+            began: self.env.now(),
+            fetch: fetch.clone(),
+        });
+        fetch
+    }
+}

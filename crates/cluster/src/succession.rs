@@ -1,0 +1,155 @@
+//! What a member and the planner write, so that a slot's next primary finds all its bundles, and no later ones count.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::{join_all, try_join_all};
+use tidemark_bundle::{Author, authors, head_of, paths_of, register, seal};
+
+use crate::bundle_switch::{objects_show_bundles, report_other_layout};
+use crate::cluster_state::Shared;
+use crate::constants::SWEEP_DELAY;
+use crate::lease::MemberId;
+use crate::overlapping_retry::retry_until_available;
+use crate::placement::Placement;
+use crate::plan::Reports;
+use crate::sources::{next_sources, rebuilt};
+
+impl Shared {
+    /// Lets the node's bundles read the placement.
+    pub fn connect_bundles(self: &Arc<Self>) {
+        let weak = Arc::downgrade(self);
+        let refresh = move || {
+            let shared = weak.upgrade();
+            async move {
+                let Some(shared) = shared else { return false };
+                shared.fresh_placement().await.is_some()
+            }
+            .boxed()
+        };
+        self.bundles.as_ref().inspect(|bundles| bundles.connect(Box::new(refresh)));
+    }
+
+    /// Before the first lease of `id`.
+    pub async fn register(&self, id: MemberId) {
+        let Some(bundles) = &self.bundles else { return };
+        retry_until_available(&self.env, self.config.lease, || register(&self.storage, id.into()))
+            .await;
+        bundles.start(id.into());
+    }
+
+    /// The placement to follow `present`, if any: what is `planned`, with its sources.
+    pub async fn succeed(
+        &self,
+        present: &Placement,
+        planned: Option<Placement>,
+        reports: &Reports<'_>,
+    ) -> Option<Placement> {
+        if self.bundles.is_none() || planned.is_none() && present.sources.is_empty() {
+            return planned;
+        }
+        let sources = next_sources(present, &planned.as_ref().unwrap_or(present).slots, reports);
+        let is_current = reports.values().all(|report| report.lease.acted_on <= present.version);
+        let next = planned.or_else(|| {
+            let version = present.version.checked_add(1)?;
+            (is_current && sources != present.sources)
+                .then(|| Placement { version, ..present.clone() })
+        })?;
+        // `SealFirst`.
+        let left = present.members.iter().filter(|member| next.index_of(member.id).is_none());
+        join_all(left.map(|member| self.seal(member.id.into()))).await;
+        Some(Placement { sources, ..next })
+    }
+
+    /// What is `planned` to found a cluster, with all that the bucket has. `None` if that cannot be read yet.
+    pub async fn found(&self, planned: Placement) -> Option<Placement> {
+        let (env, lease, uses_bundles) = (&self.env, self.config.lease, self.bundles.is_some());
+        let look = || objects_show_bundles(&self.storage, uses_bundles);
+        let is_as_before = planned.cluster != 0 && planned.uses_bundles == uses_bundles;
+        if !is_as_before && retry_until_available(env, lease, look).await != uses_bundles {
+            report_other_layout();
+            return None;
+        }
+        if !uses_bundles {
+            return Some(planned);
+        }
+        let (next, storage) = (&planned, &self.storage.with_limiter());
+        let seal_and_read = async |author: Author| {
+            let is_joining = next.index_of(author.into()).is_some();
+            if is_joining && head_of(env, storage, author).await?.is_none_or(|it| it.number == 0) {
+                return Ok(None);
+            }
+            self.seal(author).await;
+            head_of(env, storage, author).await.map(|head| Some((author, head)))
+        };
+        let heads =
+            async { try_join_all(authors(storage).await?.into_iter().map(seal_and_read)).await };
+        let heads =
+            heads.await.inspect_err(|error| tracing::error!(%error, "cannot found the cluster"));
+        let heads = BTreeMap::from_iter(heads.ok()?.into_iter().flatten());
+        Some(rebuilt(Placement { uses_bundles, ..planned }, &heads))
+    }
+
+    async fn seal(&self, author: Author) {
+        retry_until_available(&self.env, self.config.lease, || seal(&self.storage, author)).await;
+    }
+
+    /// The placement that storage has now, if that is its own.
+    async fn fresh_placement(&self) -> Option<Arc<Placement>> {
+        let (is_sound, state) = (self.refresh().await, self.state.read());
+        state.own_placement().filter(|_| is_sound && !state.is_lost).cloned()
+    }
+
+    /// `Sweep`: deletes the bundles of members that had left by an `earlier` placement, and were no slot's source. A
+    /// rebuilt placement may name one again, but it has no slot's highest term.
+    async fn sweep(&self, earlier: &Placement) -> Option<()> {
+        let is_needless = |placement: &Placement, author: Author| {
+            placement.is_barred(author.into())
+                && placement.sources.iter().all(|it| it.author != author)
+        };
+        let storage = &self.storage.with_limiter();
+        let needless =
+            authors(storage).await.ok()?.into_iter().filter(|&it| is_needless(earlier, it));
+        let listed =
+            needless.map(async |author| paths_of(storage, author).await.map(|it| (author, it)));
+        let mut listed = try_join_all(listed).await.ok()?;
+        if listed.is_empty() {
+            return Some(());
+        }
+        // After the listing. A node that starts on a lost placement counts versions anew, so one from before that
+        // would take it for a member that has left.
+        let placement = self.fresh_placement().await?;
+        listed.retain(|&(author, _)| is_needless(&placement, author));
+        storage.delete(&Vec::from_iter(listed.into_iter().flat_map(|(_, paths)| paths))).await.ok()
+    }
+}
+
+/// While the node plans, it deletes the bundles of those who have left. It looks again at doubling intervals, since
+/// their PUTs may land at any time.
+pub(crate) async fn sweep_loop(shared: &Shared) {
+    let Shared { env, state, bundles, .. } = shared;
+    let (mut last_seen, mut age) = (None, 0_u64);
+    if bundles.is_none() {
+        return std::future::pending().await;
+    }
+    loop {
+        let placement = {
+            let state = state.read();
+            state.own_placement().filter(|_| state.planning && !state.is_lost).cloned()
+        };
+        env.sleep(SWEEP_DELAY).await;
+        let Some(placement) = placement else { continue };
+        let departed = placement
+            .sources
+            .iter()
+            .map(|it| it.author)
+            .filter(|&it| placement.is_barred(it.into()));
+        let seen = Some((placement.admits_from, BTreeSet::from_iter(departed)));
+        age = if seen == last_seen { age + 1 } else { 1 };
+        last_seen = seen;
+        if age.is_power_of_two() && shared.sweep(&placement).await.is_none() {
+            last_seen = None;
+        }
+    }
+}

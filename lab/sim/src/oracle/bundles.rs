@@ -1,0 +1,248 @@
+//! Checks every bundle, and tells the rest of the oracle of the commits in it.
+//!
+//! A bundle is *decided* once both its copies have landed while its member had no seal: no successor can miss it then.
+//! Only such a bundle's manifests count as written. Any other counts if a successor's decided bundle repeats it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use tidemark_bundle::{Author, BundleId, Entry, Index, SEALS};
+use tidemark_protocol::PartitionId;
+use tidemark_tree::{Error, file_path, manifest_path};
+
+use super::manifests::{self, with_forest, with_forest_on};
+use super::restores::Sender;
+use super::snapshots;
+use crate::constants::AUDIT_ONE_IN;
+use crate::machine::Process;
+use crate::world::World;
+
+#[derive(Default)]
+pub(crate) struct BundleFacts(Mutex<Facts>);
+
+#[derive(Default)]
+pub(crate) struct Facts {
+    /// Every one that has ever landed.
+    pub(crate) landed: BTreeMap<BundleId, Landed>,
+    members: BTreeMap<Author, Member>,
+    /// The highest decided term of each slot, and whose it is.
+    terms: BTreeMap<u32, (u64, Author)>,
+    /// Each partition's slot, and its last decided entry.
+    entries: BTreeMap<PartitionId, (u32, Arc<Entry>)>,
+    /// The highest wall clock that has sent a bundle which is not decided.
+    undecided_ms: u64,
+    /// The objects that a fault has corrupted or removed, until it puts them back.
+    pub(crate) damaged: BTreeSet<String>,
+}
+
+pub(crate) struct Landed {
+    pub(crate) bytes: Bytes,
+    /// Of the copies that have landed.
+    pub(crate) paths: [Option<String>; 2],
+}
+
+struct Member {
+    process: Process,
+    is_sealed: bool,
+    /// Of its last decided bundle.
+    base: u64,
+}
+
+impl BundleFacts {
+    pub(crate) fn lock(&self) -> MutexGuard<'_, Facts> {
+        self.0.lock()
+    }
+}
+
+/// Checks an object that `node` has just written, and that it sent when its wall clock showed `sent_ms`.
+pub(crate) fn written(world: &World, node: &Process, sent_ms: u64, path: &str) {
+    let Some(author) = Author::of_path(path) else { return };
+    let mut facts = world.bundles.lock();
+    let member = facts.members.entry(author);
+    let member =
+        member.or_insert_with(|| Member { process: node.clone(), is_sealed: false, base: 0 });
+    member.is_sealed |= path.starts_with(SEALS);
+    let (writer, is_sealed) = (member.process.clone(), member.is_sealed);
+    let Some((id, copy)) = BundleId::of_path(path) else { return };
+    let bytes = world.objects.stored(path).expect("it has just been written").bytes;
+    let landed = facts
+        .landed
+        .entry(id)
+        .or_insert_with(|| Landed { bytes: bytes.clone(), paths: [None, None] });
+    if landed.bytes != bytes {
+        return world.violate("bundle changed", format!("{node:?} wrote other bytes to {path}"));
+    }
+    let is_new = landed.paths[copy].replace(path.to_owned()).is_none();
+    let is_decided = is_new && !landed.paths.contains(&None) && !is_sealed;
+    if is_new && is_sealed {
+        facts.undecided_ms = facts.undecided_ms.max(sent_ms);
+        world.trace.count(if writer.id == node.id {
+            "bundle after its seal"
+        } else {
+            "head mended"
+        });
+    }
+    drop(facts);
+    if is_decided {
+        match Index::parse(id, &bytes) {
+            Ok(index) => decided(world, &writer, sent_ms, id, index),
+            Err(problem) => world.violate("unreadable manifest", format!("{path}: {problem}")),
+        }
+    }
+    if is_sealed || world.rng.one_in(AUDIT_ONE_IN) {
+        check_successor(world);
+    }
+}
+
+fn decided(world: &World, node: &Process, sent_ms: u64, id: BundleId, index: Index) {
+    let mut facts = world.bundles.lock();
+    facts.members.get_mut(&id.author).expect("it has written").base = index.base;
+    let (mut own, mut sent_ms) = (BTreeSet::new(), sent_ms);
+    for (&slot, &term) in &index.terms {
+        let last = facts.terms.get(&slot).copied();
+        if last.is_some_and(|(highest, author)| highest == term && author != id.author) {
+            return world
+                .violate("term used again", format!("{node:?} has slot {slot} in term {term}"));
+        }
+        if last.is_some_and(|(highest, _)| highest > term) {
+            world.trace.count("bundle with a slot that is lent");
+            continue;
+        }
+        if facts.terms.insert(slot, (term, id.author)) != Some((term, id.author)) {
+            sent_ms = sent_ms.max(facts.undecided_ms);
+            let has = |partition| index.entries.iter().any(|(_, it, _)| it == partition);
+            if let Some((lost, _)) =
+                facts.entries.iter().find(|(it, (of, _))| *of == slot && !has(*it))
+            {
+                return world
+                    .violate("manifest went back", format!("{node:?} took {lost} for a new one"));
+            }
+        }
+        own.insert(slot);
+    }
+    let mut changed = Vec::new();
+    for (slot, partition, entry) in index.entries.into_iter().filter(|it| own.contains(&it.0)) {
+        let last = facts.entries.insert(partition.clone(), (slot, entry.clone())).map(|it| it.1);
+        unpack_pieces(world, &facts, &partition, last.as_deref(), &entry);
+        if last.is_none_or(|last| last.manifest != entry.manifest) {
+            changed.push((partition, entry));
+        }
+    }
+    drop(facts);
+    check_pieces(world, node);
+    for (partition, entry) in changed {
+        for path in [manifest_path(&partition), format!("spares/{partition}")] {
+            let replaced = world.objects.object(&path);
+            world.objects.unpacked.lock().insert(path.clone(), entry.manifest.clone());
+            manifests::written(world, node, Sender::default(), (&path, replaced));
+            snapshots::written(world, sent_ms, &path);
+        }
+    }
+}
+
+fn unpack_pieces(
+    world: &World,
+    facts: &Facts,
+    partition: &PartitionId,
+    last: Option<&Entry>,
+    next: &Entry,
+) {
+    let mut unpacked = world.objects.unpacked.lock();
+    for (file, piece) in last.iter().flat_map(|entry| &entry.pieces) {
+        unpacked.remove(&file_path(partition, *file));
+        if next.piece(*file).is_some_and(|it| it.place() != piece.place()) {
+            world.trace.count("piece copied");
+        }
+    }
+    for (file, piece) in &next.pieces {
+        let place = piece.place().expect("it was read from a bundle");
+        let (bundle, range) = (&facts.landed[&place.bundle].bytes, place.range());
+        unpacked.insert(
+            file_path(partition, *file),
+            bundle.slice(range.start as usize..range.end as usize),
+        );
+    }
+}
+
+/// Checks the objects that `node` has just deleted.
+pub(crate) fn deleted<'a>(
+    world: &World,
+    node: &Process,
+    mut paths: impl Iterator<Item = &'a String>,
+) {
+    if paths.any(|path| BundleId::of_path(path).is_some()) {
+        world.trace.count("bundle deleted");
+        check_pieces(world, node);
+        check_successor(world);
+    }
+}
+
+impl Facts {
+    /// Each with one of the partitions whose piece it has.
+    fn bundles_with_pieces(&self) -> BTreeMap<BundleId, &PartitionId> {
+        let pieces =
+            self.entries.iter().flat_map(|(id, (_, it))| it.pieces.iter().map(move |it| (id, it)));
+        pieces.filter_map(|(id, (_, piece))| Some((piece.place()?.bundle, id))).collect()
+    }
+}
+
+/// Each piece that a decided manifest names must have both its copies.
+fn check_pieces(world: &World, node: &Process) {
+    let facts = world.bundles.lock();
+    let is_there =
+        |path: &String| world.objects.stored(path).is_some() || facts.damaged.contains(path);
+    for (id, partition) in facts.bundles_with_pieces() {
+        let detail = || format!("after a request of {node:?}, a piece of {partition} in {id:?}");
+        match facts.landed[&id].paths.iter().flatten().filter(|path| is_there(path)).count() {
+            2 => {}
+            _ if facts.landed[&id].paths.contains(&None) => {
+                world.violate("piece has one copy", detail())
+            }
+            _ => world.violate("live file deleted", detail()),
+        }
+    }
+}
+
+/// Whoever took all slots over now must find each decided manifest, or a later one.
+fn check_successor(world: &World) {
+    let (partitions, is_refused) = {
+        let facts = world.bundles.lock();
+        (Vec::from_iter(facts.entries.keys().cloned()), facts.damaged.len() > 1)
+    };
+    let versions = async |forest: &tidemark_tree::Forest| {
+        let mut versions = Vec::new();
+        for partition in &partitions {
+            let summary = forest.inspect(partition.clone()).await?;
+            versions.push(summary.map(|it| (it.generation, it.version)));
+        }
+        Ok::<_, Error>(versions)
+    };
+    let decided = with_forest(world, versions).expect("they were read when they were decided");
+    match with_forest_on(world.objects.clone(), true, versions) {
+        Ok(found) => {
+            if let Some(index) = (0..found.len()).find(|&index| found[index] < decided[index]) {
+                let detail = format!(
+                    "{} is at {:?}, not {:?}",
+                    partitions[index], found[index], decided[index]
+                );
+                world.violate("successor would lose a commit", detail);
+            }
+        }
+        Err(_) if is_refused => {}
+        Err(error) => world.violate("successor would refuse a slot", error.to_string()),
+    }
+}
+
+/// A bundle that nobody needs: it is a former member's, or is below its member's base and has no live piece.
+pub(crate) fn any_garbage(world: &World) -> Option<String> {
+    let facts = world.bundles.lock();
+    let with_pieces = facts.bundles_with_pieces();
+    let is_garbage = |id: BundleId| {
+        let member = &facts.members[&id.author];
+        member.is_sealed || id.number < member.base && !with_pieces.contains_key(&id)
+    };
+    let mut paths = world.objects.stored_paths().into_iter();
+    paths.find(|path| BundleId::of_path(path).is_some_and(|(id, _)| is_garbage(id)))
+}
