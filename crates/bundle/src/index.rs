@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::entry::{Entry, FileId};
 use crate::names::BundleId;
 use crate::piece::{Piece, Place};
+use crate::roster::MAX_SLOTS;
 
 /// The index's length and the checksum.
 const TRAILER_BYTES: usize = 4 + 8;
@@ -151,6 +152,7 @@ impl Index {
     fn of_stored(stored: StoredIndex) -> Result<Self, &'static str> {
         let StoredIndex { id, base, slot_count, slots, terms, entries, .. } = stored;
         if base > id.number
+            || slot_count as usize > MAX_SLOTS
             || slots.len() != terms.len()
             || slots.iter().any(|&it| it >= slot_count)
         {

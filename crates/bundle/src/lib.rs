@@ -42,6 +42,6 @@ pub use crate::index::{Index, StoredPiece};
 pub use crate::ledger::Report;
 pub use crate::names::{Author, BundleId, FOLDERS, SEALS};
 pub use crate::piece::{Piece, Place};
-pub use crate::roster::{Assignment, Roster, Source, slot_of};
+pub use crate::roster::{Assignment, MAX_SLOTS, Roster, Source, slot_of};
 pub use crate::seal::seal;
 pub use crate::writer::{Claim, Commit};

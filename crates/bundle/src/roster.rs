@@ -5,6 +5,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::names::Author;
 
+/// Every member keeps all slots in memory, and the planner several times over.
+pub const MAX_SLOTS: usize = 1 << 15;
+
 /// The slot of a task, unless there are none. A job's tasks take consecutive ones.
 pub fn slot_of(task: &TaskId, slot_count: usize) -> Option<u32> {
     let first = xxh3_64(task.job.as_str().as_bytes()) >> 1;

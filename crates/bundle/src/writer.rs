@@ -62,11 +62,10 @@ impl Claim {
     /// handles. After an error no bundle will have it.
     pub fn commit(
         &self,
-        manifest: &[u8],
+        manifest: Bytes,
         files: BTreeSet<FileId>,
         new: BTreeMap<FileId, Arc<Piece>>,
     ) -> Result<Commit<'_>, Error> {
-        let manifest = Bytes::copy_from_slice(manifest);
         let change = |last: Option<&Entry>| {
             let piece = |file| last.and_then(|it| it.piece(file)).or(new.get(&file)).cloned();
             let pieces = files.into_iter().filter_map(|file| Some((file, piece(file)?))).collect();

@@ -49,6 +49,22 @@ fn the_promises_hold_for_the_members_of_a_family() {
     assert!(faults(&report) > 0, "{report}");
 }
 
+#[test]
+fn the_promises_hold_under_faults_with_bundles() {
+    let dir = tempfile::tempdir().unwrap();
+    let report = chaos(dir.path(), &["--seconds", "30", "--seed", "6", "--bundles"]);
+    assert!(faults(&report) > 0, "{report}");
+}
+
+#[test]
+fn the_promises_hold_with_bundles_when_nodes_die_wake_and_start_anew() {
+    let dir = tempfile::tempdir().unwrap();
+    let kinds = "planner_kill,node_stop,cluster_recreated,node_drain_and_join";
+    let report =
+        chaos(dir.path(), &["--seconds", "20", "--seed", "7", "--bundles", "--faults", kinds]);
+    assert!(faults(&report) > 0, "{report}");
+}
+
 /// A run with only this fault, so that no order of faults, and no slow machine, can leave it out.
 fn only(fault: &str) {
     let dir = tempfile::tempdir().unwrap();

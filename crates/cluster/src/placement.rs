@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub(crate) use tidemark_bundle::MAX_SLOTS;
 use tidemark_bundle::{Source, slot_of};
 use tidemark_protocol::{Format, TaskId, wire};
 
@@ -12,8 +13,6 @@ use crate::lease::MemberId;
 use crate::{Role, Term, packed_slots};
 
 pub(crate) const PATH: &str = "cluster/placement";
-/// Every member keeps all slots in memory, and the planner several times over.
-pub(crate) const MAX_SLOTS: usize = 1 << 15;
 
 /// The default, version 0, stands for a cluster that has no placement yet.
 #[derive(Clone, PartialEq, prost::Message)]

@@ -130,6 +130,7 @@ impl LocalCluster {
                 from_peers.address
             );
             spec.node_args = args.split(' ').map(String::from).collect();
+            spec.node_args.extend(options.bundles.then(|| "--bundles".into()));
             if options.faults.iter().any(|name| name == "zone_loss") {
                 spec.node_args.push(format!("--zone=zone-{}", index % ZONES));
             }

@@ -201,7 +201,7 @@ impl BundleCommitter {
         next.io.open_ssts().iter().for_each(|file| file.pin_piece());
         let files = live_files(next).into_iter().map(Into::into).collect();
         let new = added.iter().filter_map(|file| Some((file.meta.id().into(), file.piece()?)));
-        Ok(self.0.commit(bytes, files, new.collect())?)
+        Ok(self.0.commit(bytes.clone(), files, new.collect())?)
     }
 }
 

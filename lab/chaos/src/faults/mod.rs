@@ -33,6 +33,7 @@ use crate::target_locks::{Target, TargetLock};
 use crate::worker_protocol::{Assignment, Failpoint};
 
 use self::half_working::{Ailment, afflict};
+pub(crate) use self::new_cluster::bucket;
 pub(crate) use self::nodes::wipe_every_node;
 pub(crate) use self::store_drops::dropped_files_go;
 
@@ -47,6 +48,8 @@ enum Needs {
     /// It cannot be injected into a cluster that was started by hand.
     LocalCluster,
     SecureLocalCluster,
+    /// A local cluster in which each manifest is an object.
+    Manifests,
     /// A local cluster, and to be asked for by name. So it leaves each seed's order of faults as it was.
     Naming,
 }
@@ -57,6 +60,7 @@ impl Fault {
             Needs::Nothing => true,
             Needs::Naming => false,
             Needs::LocalCluster => context.cluster.is_some(),
+            Needs::Manifests => context.cluster.is_some() && !context.options.bundles,
             Needs::SecureLocalCluster => {
                 context.cluster.as_ref().is_some_and(|cluster| cluster.secrets.is_some())
             }
@@ -76,6 +80,10 @@ const fn on_local_cluster(name: &'static str, inject: Injector) -> Fault {
 
 const fn if_secure(name: &'static str, inject: Injector) -> Fault {
     Fault { name, needs: Needs::SecureLocalCluster, inject }
+}
+
+const fn without_bundles(name: &'static str, inject: Injector) -> Fault {
+    Fault { name, needs: Needs::Manifests, inject }
 }
 
 const fn if_named(name: &'static str, inject: Injector) -> Fault {
@@ -118,7 +126,7 @@ pub(crate) static FAULTS: &[Fault] = &[
     on_local_cluster("node_kill_then_stop", |s| Box::pin(nodes::kill_then_stop(s))),
     on_local_cluster("bucket_copied", |s| Box::pin(new_cluster::copy_bucket(s))),
     on_local_cluster("cluster_recreated", |s| Box::pin(new_cluster::recreate_cluster(s))),
-    on_local_cluster("manifest_restored", |s| Box::pin(manifest_restores::restore_manifest(s))),
+    without_bundles("manifest_restored", |s| Box::pin(manifest_restores::restore_manifest(s))),
     on_local_cluster("disk_stale", |s| Box::pin(nodes::bring_back_old_disk(s))),
     on_local_cluster("disk_corrupt", |s| Box::pin(nodes::corrupt_disk(s))),
     on_local_cluster("disk_full", |s| Box::pin(nodes::fill_disk(s))),

@@ -22,7 +22,7 @@ use crate::target_locks::{Target, TargetLock};
 use crate::worker_protocol::Presence;
 
 /// The request lines that delete files, singly or in bulk.
-const DELETIONS: &[&str] = &["DELETE /tidemark/files/", "<Key>files/"];
+const DELETIONS: &[&str] = &["DELETE /tidemark/files/", "<Key>files/", "<Key>bundles/"];
 
 pub(super) enum NodeChoice {
     Any,

@@ -1,5 +1,6 @@
 //! What is fuzzed.
 
+mod bundle;
 mod checksummed;
 mod cluster;
 mod frame;
@@ -35,6 +36,8 @@ pub static TARGETS: &[Target] = targets! {
     "log-file-checksummed": log::checksummed_files, 2000 x 500, 2 MiB;
     "cluster": cluster::run, 2500 x 20, 2 MiB;
     "cluster-checksummed": cluster::checksummed, 15000 x 20, 48 MiB;
+    "bundle": bundle::run, 1000 x 200, 2 MiB;
+    "bundle-checksummed": bundle::checksummed, 2000 x 200, 16 MiB;
     "request": rpc::requests, 5000 x 400, 64 MiB;
     "packed-read": rpc::packed_reads, 5000 x 400, 64 MiB;
     "socket": rpc::grpc_socket, 500 x 200, 64 MiB;

@@ -52,6 +52,8 @@ impl Sequence<'_> {
             self.model.doubt_copies(None, &partition);
             self.model.may_be_lost.insert(partition.clone());
         }
+        // Only ever a twin, so that each bundle keeps a copy. That excuses no loss.
+        self.damage(&self.list("twins", "").await?).await?;
         self.site.restart_node().await?;
         self.read_task(&partition.task).await
     }

@@ -23,7 +23,10 @@ use self::site::Site;
 use crate::fixture::World;
 
 const SEEDS: Range<u64> = 0..8;
-const SEEDS_AT_ONCE: usize = 8;
+/// From this one on, the node commits in bundles.
+const FIRST_BUNDLE_SEED: u64 = 1000;
+const BUNDLE_SEEDS: Range<u64> = FIRST_BUNDLE_SEED..FIRST_BUNDLE_SEED + 3;
+const SEEDS_AT_ONCE: usize = 11;
 const STEPS: usize = 40;
 
 /// One seed's run.
@@ -86,7 +89,7 @@ impl Sequence<'_> {
 /// How often each command ended in each way, or the violation with all that led to it.
 async fn run_seed(world: &World, seed: u64, steps: usize) -> Result<BTreeMap<String, u32>, String> {
     let mut sequence = Sequence {
-        site: Site::start(world).await,
+        site: Site::start(world, seed >= FIRST_BUNDLE_SEED).await,
         model: Model::default(),
         random: Rng::with_seed(seed),
         job_names: ["a", "b", "c", "d"].map(|name| format!("s{seed}{name}")),
@@ -102,9 +105,9 @@ async fn run_seed(world: &World, seed: u64, steps: usize) -> Result<BTreeMap<Str
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn every_confirmed_backup_restores_and_no_command_loses_a_row() {
-    let seeds = std::env::var("SEEDS").map_or(SEEDS, |text| {
+    let seeds = std::env::var("SEEDS").map_or(Vec::from_iter(SEEDS.chain(BUNDLE_SEEDS)), |text| {
         let (first, end) = text.split_once("..").expect("SEEDS is a range, such as 8..100");
-        first.parse().unwrap()..end.parse().unwrap()
+        Vec::from_iter(first.parse().unwrap()..end.parse().unwrap())
     });
     let steps = std::env::var("STEPS").map_or(STEPS, |text| text.parse().unwrap());
     let world = World::start().await;

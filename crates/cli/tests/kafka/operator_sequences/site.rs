@@ -57,10 +57,10 @@ impl Ran {
 }
 
 impl<'a> Site<'a> {
-    pub async fn start(world: &'a World) -> Self {
+    pub async fn start(world: &'a World, has_bundles: bool) -> Self {
         let (dir, binary) = (TempDir::new().unwrap(), std::env::var(UNDER_TEST));
         let words = |text: &str| text.split(' ').map(String::from).collect();
-        let spec = ClusterSpec {
+        let mut spec = ClusterSpec {
             log_count: 0,
             // So that a kill finds a command between its requests.
             s3_args: words("--latency 1ms..10ms"),
@@ -68,6 +68,7 @@ impl<'a> Site<'a> {
             node_args: words("--lease 1s --delete-grace 100ms --slots 8 --threads 1"),
             ..ClusterSpec::new(binary.as_deref().unwrap_or(BINARY), dir.path())
         };
+        spec.node_args.extend(has_bundles.then(|| "--bundles".into()));
         let cluster = Cluster::start(spec).await.unwrap();
         let config = Config::new([cluster.nodes[0].address().to_string()]);
         let client = Client::new(Config { timeout: TIMEOUT, ..config });
