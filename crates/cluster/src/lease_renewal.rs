@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join};
-use tidemark_bundle::Bundles;
+use tidemark_bundle::{Bundles, Report};
 use tidemark_protocol::Format;
 use tidemark_protocol::wire::Trouble;
 use tidemark_storage::{Swap, Tag};
@@ -138,9 +138,7 @@ impl Renewer<'_> {
                 self.shared.bundles.as_ref().map(Bundles::report).unwrap_or_default(),
             )
         };
-        let is_blocked = !bundles.unreleased.is_empty() && bundles.confirmed == self.last_bundle;
-        self.blocked_renewals = if is_blocked { self.blocked_renewals + 1 } else { 0 };
-        self.last_bundle = bundles.confirmed;
+        self.note_bundles(&bundles);
         if let Some(member) = placement.index_of(self.id) {
             let is_in_trouble = self.shared.review.lock().trouble() != Trouble::None;
             self.tracker.measure(env.now(), &placement, member, self.host.report(), is_in_trouble);
@@ -200,6 +198,12 @@ impl Renewer<'_> {
             last_bundle: bundles.confirmed,
             at_home: bundles.at_home,
         }
+    }
+
+    fn note_bundles(&mut self, report: &Report) {
+        let is_blocked = !report.unreleased.is_empty() && report.confirmed == self.last_bundle;
+        self.blocked_renewals = if is_blocked { self.blocked_renewals + 1 } else { 0 };
+        self.last_bundle = report.confirmed;
     }
 
     async fn write(&mut self, lease: &Lease) -> bool {
