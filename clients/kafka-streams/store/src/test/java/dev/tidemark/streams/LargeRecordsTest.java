@@ -80,7 +80,7 @@ class LargeRecordsTest {
     for (int offset = 0; offset < records; offset++) {
       var record = new ConsumerRecord<>("in", 0, offset, new byte[1], new byte[1]);
       record.headers().add("stack-trace", header);
-      polls.add(new ConsumerRecords<>(Map.of(source, List.of(record)), Map.of()));
+      polls.add(new ConsumerRecords<>(Map.of(source, List.of(record)), Map.of()), Map.of());
     }
     long kept = records - polls.since(source, 0).get(0).offset();
     assertTrue(kept <= POLLED_BYTES_KEPT / header.length + 1, kept + " records");
@@ -93,7 +93,7 @@ class LargeRecordsTest {
     var source = new TopicPartition("in", 0);
     var record = new ConsumerRecord<>("in", 0, 0, new byte[1], new byte[1]);
     record.headers().add("id", new byte[1]);
-    polls.add(new ConsumerRecords<>(Map.of(source, List.of(record)), Map.of()));
+    polls.add(new ConsumerRecords<>(Map.of(source, List.of(record)), Map.of()), Map.of());
     record.headers().add("schema", new byte[1 << 20]);
     var kept = polls.since(source, 0).get(0).headers();
     assertEquals(List.of("id"), Stream.of(kept.toArray()).map(Header::key).toList());
@@ -108,7 +108,7 @@ class LargeRecordsTest {
     int records = 200;
     for (int offset = 0; offset < records; offset++) {
       var record = new ConsumerRecord<>("in", 0, offset, new byte[1], value);
-      polls.add(new ConsumerRecords<>(Map.of(source, List.of(record)), Map.of()));
+      polls.add(new ConsumerRecords<>(Map.of(source, List.of(record)), Map.of()), Map.of());
     }
     long kept = records - polls.since(source, 0).get(0).offset();
     assertTrue(kept <= POLLED_BYTES_KEPT / value.length + 1, kept + " records");

@@ -236,6 +236,21 @@ public record TaskInternals(StreamTask task) {
         : null;
   }
 
+  /** The same for each input of the calling thread that has any. */
+  public static Map<TopicPartition, Long> firstBufferedOffsets() {
+    var offsets = new HashMap<TopicPartition, Long>();
+    running()
+        .forEach(
+            task ->
+                task.task
+                    .inputPartitions()
+                    .forEach(
+                        input ->
+                            offsets.compute(
+                                input, (same, none) -> task.firstBufferedOffset(input))));
+    return offsets;
+  }
+
   /** Whether it would take a record now if it were not held. It may wait for another input. */
   public boolean hasRecordToProcess() {
     boolean isHeld = (boolean) get(AWAITS_COMMIT, task);

@@ -4,10 +4,12 @@ import java.util.concurrent.TimeUnit;
 
 /** This package's tunable choices. */
 public final class Constants {
-  /** Of each partition: what Streams may have buffered, and what its record cache may yet flush. */
+  /**
+   * Of each partition, unless Streams still has more in its queue: its record cache may flush them.
+   */
   static final int POLLED_RECORDS_KEPT = 8192;
 
-  /** A thread keeps no more than this of them, beside its last poll. */
+  /** A thread keeps no more than this of them, beside its last poll and Streams' queues. */
   public static final long POLLED_BYTES_KEPT =
       Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 64);
 
@@ -16,6 +18,12 @@ public final class Constants {
 
   /** A key is looked for this far into each of those rows. */
   static final int SEARCHED_VALUE_BYTES = 256;
+
+  /** Of the next poll, 1/8 is prefetched from the consumer's buffer. That hides a round trip. */
+  static final int PEEKED_SHARE = 8;
+
+  /** Not after a smaller poll: the look decodes a whole batch, and a quiet input has no buffer. */
+  static final int MIN_POLL_TO_PEEK = 200;
 
   /** This many records are prefetched ahead of the task, however large their rows are. */
   static final int MIN_PREFETCH_REACH = 16;

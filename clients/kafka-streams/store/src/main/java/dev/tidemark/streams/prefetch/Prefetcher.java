@@ -290,6 +290,19 @@ public final class Prefetcher {
     }
   }
 
+  boolean hasRules() {
+    return !rules.isEmpty();
+  }
+
+  /** For records of one partition that the next poll is likely to begin with. */
+  void peeked(List<ConsumerRecord<byte[], byte[]>> records) {
+    var window = windows.get(source(records.get(0)));
+    // A window that slides has no room for more.
+    if (window == null || !window.isSliding()) {
+      prefetch(records);
+    }
+  }
+
   /** Drops all rules if too few prefetched keys are read, as behind a selective filter. */
   private void judge() {
     long prefetches = ownership.counters.prefetches.sum() - judgedPrefetches;

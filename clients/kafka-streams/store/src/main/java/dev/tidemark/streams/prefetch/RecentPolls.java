@@ -6,7 +6,6 @@ import static dev.tidemark.streams.prefetch.Constants.POLLED_RECORDS_KEPT;
 import dev.tidemark.streams.keyrules.Excerpts;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -21,7 +20,10 @@ import org.apache.kafka.streams.processor.api.RecordMetadata;
 
 /**
  * What one thread has polled lately. Streams tells a store the offset of its input, but not the
- * bytes. A quiet partition's records can wait for many polls of a busy one, so each has its share.
+ * bytes.
+ *
+ * <p>It keeps all that is in Streams' own queues, and shares those records' bytes. The bounds are
+ * for records that have been processed, to which a record cache or a buffer may go back.
  */
 public final class RecentPolls {
   /** A record's objects. */
@@ -43,14 +45,31 @@ public final class RecentPolls {
 
     /** One was looked up after a later one, as when {@code suppress()} lets a record go. */
     boolean goesBack;
+
+    /** Streams has processed the records below this. */
+    long buffered;
+
+    boolean hasProcessedPoll() {
+      return records > 0 && batches.getLast().lastOffset() < buffered;
+    }
   }
 
   private final Map<TopicPartition, Kept> partitions = new HashMap<>();
   private long sizeBytes;
 
-  public void add(ConsumerRecords<byte[], byte[]> polled) {
+  /** {@code buffered} has the first offset in each of Streams' queues that has records. */
+  public void add(ConsumerRecords<byte[], byte[]> polled, Map<TopicPartition, Long> buffered) {
+    partitions.forEach(
+        (source, kept) -> kept.buffered = buffered.getOrDefault(source, Long.MAX_VALUE));
     while (sizeBytes > POLLED_BYTES_KEPT) {
-      dropOldest(Collections.max(partitions.values(), Comparator.comparing(it -> it.sizeBytes)));
+      var largest =
+          partitions.values().stream()
+              .filter(Kept::hasProcessedPoll)
+              .max(Comparator.comparing(it -> it.sizeBytes));
+      if (largest.isEmpty()) {
+        break;
+      }
+      dropOldest(largest.get());
     }
     for (var source : polled.partitions()) {
       var records = polled.records(source);
@@ -68,7 +87,7 @@ public final class RecentPolls {
       var kept = partitions.computeIfAbsent(source, none -> new Kept());
       // A task that starts again goes back to its committed offset.
       kept.inHand = Math.min(kept.inHand, records.get(0).offset());
-      while (kept.records > POLLED_RECORDS_KEPT) {
+      while (kept.records > POLLED_RECORDS_KEPT && kept.hasProcessedPoll()) {
         dropOldest(kept);
       }
       kept.batches.addFirst(new Batch(records.stream().map(RecentPolls::copy).toList(), bytes));

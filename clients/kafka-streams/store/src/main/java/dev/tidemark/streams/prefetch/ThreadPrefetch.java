@@ -2,13 +2,18 @@ package dev.tidemark.streams.prefetch;
 
 import static dev.tidemark.streams.changelog.Constants.WARN_EVERY_NANOS;
 import static dev.tidemark.streams.keyrules.Constants.SEARCH_STEPS_PER_POLL;
+import static dev.tidemark.streams.prefetch.Constants.MIN_POLL_TO_PEEK;
+import static dev.tidemark.streams.prefetch.Constants.PEEKED_SHARE;
 
+import dev.tidemark.streams.internals.FetchedRecords;
+import dev.tidemark.streams.internals.TaskInternals;
 import dev.tidemark.streams.keyrules.WorkBudget;
 import dev.tidemark.streams.rehearsal.Rehearsals;
 import dev.tidemark.streams.rows.RowLayout;
 import dev.tidemark.streams.thread.StoreOwnership;
 import dev.tidemark.streams.thread.ThreadListener;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.slf4j.Logger;
@@ -24,7 +29,11 @@ public final class ThreadPrefetch implements ThreadListener {
    * @param scans for the prefixes that a key-value store is scanned by
    */
   public record OfStore(
-      StoreOwnership ownership, ThreadPrefetch thread, Prefetcher keys, Prefetcher scans) {}
+      StoreOwnership ownership, ThreadPrefetch thread, Prefetcher keys, Prefetcher scans) {
+    private boolean hasRules() {
+      return keys.hasRules() || scans.hasRules();
+    }
+  }
 
   final WorkerPrefetch worker;
   final RecentPolls polls = new RecentPolls();
@@ -38,6 +47,10 @@ public final class ThreadPrefetch implements ThreadListener {
   public long polledRecords;
 
   public final Rehearsals rehearsals;
+
+  /** Null until it is first needed. */
+  private Optional<FetchedRecords> fetched;
+
   private long quietUntil = System.nanoTime();
 
   public ThreadPrefetch(WorkerPrefetch worker) {
@@ -81,15 +94,31 @@ public final class ThreadPrefetch implements ThreadListener {
     if (stores.stream().noneMatch(store -> store.ownership.isCached)) {
       polls.dropPassed();
     }
-    polls.add(records);
+    polls.add(records, TaskInternals.firstBufferedOffsets());
     for (var store : stores) {
       store.keys.polled(records);
       store.scans.polled(records);
+    }
+    if (records.count() >= MIN_POLL_TO_PEEK && stores.stream().anyMatch(OfStore::hasRules)) {
+      peek(records.count() / PEEKED_SHARE);
     }
     if (worker.settings().rehearsed() != null) {
       // A copy's buffer is Streams' own, which the copy does not run.
       var owned = stores.stream().map(OfStore::ownership);
       rehearsals.polled(records, owned.filter(it -> it.spec.layout() != RowLayout.BUFFER).toList());
+    }
+  }
+
+  /** The first rows of the next poll are then there as it begins, and the rest come behind them. */
+  private void peek(int count) {
+    if (fetched == null) {
+      fetched = FetchedRecords.of(stores.get(0).ownership.threadContext.consumer);
+    }
+    for (var records : fetched.map(it -> it.next(count)).orElse(List.of())) {
+      for (var store : stores) {
+        store.keys.peeked(records);
+        store.scans.peeked(records);
+      }
     }
   }
 

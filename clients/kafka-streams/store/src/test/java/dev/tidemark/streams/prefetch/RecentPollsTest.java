@@ -20,13 +20,25 @@ class RecentPollsTest {
     var polls = new RecentPolls();
     for (long offset = 0; offset < 10; offset++) {
       var record = new ConsumerRecord<>(SOURCE.topic(), 0, offset, new byte[0], new byte[0]);
-      polls.add(new ConsumerRecords<>(Map.of(SOURCE, List.of(record)), Map.of()));
+      polls.add(new ConsumerRecords<>(Map.of(SOURCE, List.of(record)), Map.of()), Map.of());
     }
     for (long offset : inHand) {
       polls.from(new Input(SOURCE.topic(), 0, offset));
     }
     polls.dropPassed();
     return polls.since(SOURCE, 0).get(0).offset();
+  }
+
+  @Test
+  void whatStreamsStillBuffersIsKeptWhateverItsSize() {
+    var polls = new RecentPolls();
+    var value = new byte[(int) Constants.POLLED_BYTES_KEPT];
+    for (long offset = 0; offset < 10; offset++) {
+      var record = new ConsumerRecord<>(SOURCE.topic(), 0, offset, new byte[0], value);
+      polls.add(
+          new ConsumerRecords<>(Map.of(SOURCE, List.of(record)), Map.of()), Map.of(SOURCE, 3L));
+    }
+    assertEquals(3, polls.since(SOURCE, 0).get(0).offset());
   }
 
   @Test
