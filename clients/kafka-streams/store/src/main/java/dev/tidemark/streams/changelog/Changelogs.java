@@ -108,6 +108,9 @@ public interface Changelogs extends AutoCloseable {
   /** See {@link ReopenedTransactions}. Only for an owner that has not written yet. */
   default void abortReopenedTransactions(TopicPartition changelog) {}
 
+  /** See {@link OverdueTransactions}. It does not block. */
+  default void abortOverdueTransactions() {}
+
   /** The last epoch of each producer id that has written. Null if the brokers do not tell. */
   default Map<Long, Integer> producerEpochs(TopicPartition changelog) {
     return null;

@@ -72,5 +72,11 @@ public final class Constants {
   /** So many late rows of a store are named with the input's offsets, in 16 bytes each. */
   static final int MAX_NOTED_LATE_ROWS = 32;
 
+  /** A transaction that is this old as a task arrives may be a lost instance's. */
+  static final long SUSPECT_TRANSACTION_MS = 2000;
+
+  /** It is then looked at this often within its timeout. */
+  static final int LOOKS_PER_TRANSACTION_TIMEOUT = 25;
+
   private Constants() {}
 }

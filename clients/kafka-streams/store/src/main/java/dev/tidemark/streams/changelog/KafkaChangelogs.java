@@ -86,6 +86,7 @@ public final class KafkaChangelogs implements Changelogs {
   private final AtomicBoolean isReconnecting = new AtomicBoolean();
   private final AtomicLong madeConsumers = new AtomicLong();
   private final Set<String> topicsWithAgeLimits = ConcurrentHashMap.newKeySet();
+  private final OverdueTransactions overdue;
   private Consumer<byte[], byte[]> consumer;
   private boolean closed;
 
@@ -101,6 +102,7 @@ public final class KafkaChangelogs implements Changelogs {
     this.clients = clients;
     this.timeout = timeout;
     checkpointGroup = job + "-tidemark-import";
+    overdue = new OverdueTransactions(this, job);
     ownAdminConfig = renamed(adminConfig);
     // A job sets this for Streams or its producers. Some calls here always take a second try.
     ownAdminConfig.remove(CommonClientConfigs.RETRIES_CONFIG);
@@ -430,6 +432,11 @@ public final class KafkaChangelogs implements Changelogs {
     new ReopenedTransactions(this, changelog).abortAll();
   }
 
+  @Override
+  public void abortOverdueTransactions() {
+    overdue.watch();
+  }
+
   void abort(AbortTransactionSpec transaction) {
     await(admin.abortTransaction(transaction).all(), "ClusterAction on the cluster");
   }
@@ -499,7 +506,11 @@ public final class KafkaChangelogs implements Changelogs {
   }
 
   /** {@code right} is what the request needs, in the words of {@code kafka-acls}. */
-  private <T> T await(KafkaFuture<T> future, String right) {
+  Admin admin() {
+    return admin;
+  }
+
+  <T> T await(KafkaFuture<T> future, String right) {
     try {
       return future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException e) {
@@ -532,6 +543,7 @@ public final class KafkaChangelogs implements Changelogs {
   @Override
   public synchronized void close() {
     closed = true;
+    overdue.close();
     admin.close(Duration.ZERO);
     closeConsumer();
   }

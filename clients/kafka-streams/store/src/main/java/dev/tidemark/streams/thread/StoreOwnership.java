@@ -212,6 +212,9 @@ public final class StoreOwnership {
     var plan =
         new StoreOpener(
             threadContext.worker.changelogs, spec, id, changelog, inputs, isOwner, counters);
+    if (threadContext.worker.settings.transactional()) {
+      threadContext.worker.changelogs.log.abortOverdueTransactions();
+    }
     openingSince = System.nanoTime();
     opening = attempt;
     threadContext.worker.opener.execute(() -> run(plan, member, catchUpTo, attempt));
