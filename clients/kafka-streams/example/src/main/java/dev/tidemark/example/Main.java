@@ -53,8 +53,8 @@ public final class Main {
           are compacted and trimmed, and compares its output with RocksDB's. With a list such as
           --on rocksdb,tidemark,rocksdb it is moved to each in turn, and stays for --seconds.
       pipeline [--cards 100000] [--backlog 100000] [--rate 300] [--events pause,kill,stop]
-               [--pause-seconds 5] [--seed 1] [--broker PROPERTY=VALUE] [--java 'FLAGS']
-               [--node 'FLAGS'] [--dir DIR] [PROPERTY=VALUE...]
+               [--spacing-ms 20] [--pause-seconds 5] [--seed 1] [--broker PROPERTY=VALUE]
+               [--java 'FLAGS'] [--node 'FLAGS'] [--dir DIR] [PROPERTY=VALUE...]
           Runs a fraud pipeline with joins, windows, suppress() and a punctuator through a
           --backlog of payments, and then at --rate on two instances with default timeouts. Each of
           --events strikes one of them, and is timed. The output is compared with RocksDB's.

@@ -20,7 +20,7 @@ import org.apache.kafka.common.TopicPartition;
  */
 final class PipelineTrial implements AutoCloseable {
   private static final String[] OPTIONS =
-      "cards backlog rate events pause-seconds seed broker java node dir".split(" ");
+      "cards backlog spacing-ms rate events pause-seconds seed broker java node dir".split(" ");
 
   private static final String JOB = "fraud";
   private static final String REFERENCE = "reference";
@@ -53,7 +53,7 @@ final class PipelineTrial implements AutoCloseable {
     cluster.create(FraudTopology.output(REFERENCE), 1, kept);
     input =
         new PipelineInput(
-            cluster.kafka, options.number("cards", 100_000), options.number("seed", 1));
+            cluster.kafka, options.number("cards", 100_000), options.number("spacing-ms", 20), options.number("seed", 1));
   }
 
   /** Throws if the outputs differ. */

@@ -12,6 +12,7 @@ import dev.tidemark.streams.thread.EarlyEmissions;
 import dev.tidemark.streams.thread.InputGate;
 import dev.tidemark.streams.thread.InputTurns;
 import dev.tidemark.streams.thread.LateGuards;
+import dev.tidemark.streams.thread.OpensTogether;
 import dev.tidemark.streams.thread.TaskHolds;
 import dev.tidemark.streams.thread.ThreadContext;
 import dev.tidemark.streams.thread.WorkerContext;
@@ -36,6 +37,7 @@ final class StreamThreads {
     thread.listeners.addAll(List.of(new InputGate(thread), writes, new ThreadPrefetch(prefetch)));
     thread.listeners.addAll(List.of(holds, new InputTurns(), new EarlyEmissions(thread)));
     thread.listeners.addAll(List.of(new LateGuards(thread), new WantedSnapshots(thread)));
+    thread.listeners.add(new OpensTogether(thread));
     if (!worker.unloggedSubtopologies.isEmpty()) {
       thread.listeners.add(new UnloggedRollbacks(thread));
     }

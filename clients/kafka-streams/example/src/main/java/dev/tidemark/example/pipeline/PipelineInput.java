@@ -20,7 +20,6 @@ import org.apache.kafka.common.serialization.StringSerializer;
  */
 public final class PipelineInput implements AutoCloseable {
   private static final long START_MS = 1_600_000_000_000L;
-  private static final int PAYMENT_EVERY_MS = 20;
   private static final int DISORDER_MS = 500;
   private static final int CARDS_PER_ACCOUNT = 3;
 
@@ -30,12 +29,14 @@ public final class PipelineInput implements AutoCloseable {
   private final KafkaProducer<String, byte[]> producer;
   private final int cards;
   private final int accounts;
+  private final int spacingMs;
   private final long seed;
   private final SplittableRandom random;
   private int payments;
 
-  /** Fills the tables. */
-  public PipelineInput(String kafka, int cards, long seed) {
+  /** Fills the tables. Payments will be {@code spacingMs} apart in event time. */
+  public PipelineInput(String kafka, int cards, int spacingMs, long seed) {
+ this.spacingMs = spacingMs;
     this.cards = cards;
     this.seed = seed;
     accounts = cards / CARDS_PER_ACCOUNT + 1;
@@ -92,7 +93,7 @@ public final class PipelineInput implements AutoCloseable {
   }
 
   private long now() {
-    return START_MS + (long) payments * PAYMENT_EVERY_MS;
+    return START_MS + (long) payments * spacingMs;
   }
 
   /** The same number always gives the same payment. Returns its id. */

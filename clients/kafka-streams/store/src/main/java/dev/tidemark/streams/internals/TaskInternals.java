@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.streams.processor.StateStore;
 import org.apache.kafka.streams.processor.internals.AbstractProcessorContext;
 import org.apache.kafka.streams.processor.internals.AbstractTask;
 import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
@@ -183,6 +184,17 @@ public record TaskInternals(StreamTask task) {
   /** Local and remote, but not global. */
   public int stores() {
     return topology().stateStores().size();
+  }
+
+  /** Those of them that are remote or on disk. */
+  public long persistentStores() {
+    return topology().stateStores().stream().filter(StateStore::persistent).count();
+  }
+
+  /** After a timeout at its start, Streams would wait a second or more before the next try. */
+  public void skipBackoff() {
+    var manager = get(MANAGER, Thread.currentThread());
+    ((Map<?, ?>) get(manager, "taskIdToBackoffRecord")).remove(task.id());
   }
 
   /**

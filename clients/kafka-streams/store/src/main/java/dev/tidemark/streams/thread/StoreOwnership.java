@@ -295,7 +295,8 @@ public final class StoreOwnership {
   /** The last offset that Streams need not restore. */
   public long restoredOffset() {
     try {
-      var wanted = OPEN_WAIT.minusNanos(System.nanoTime() - openingSince);
+      var wanted =
+          isPutOff() ? Duration.ZERO : OPEN_WAIT.minusNanos(System.nanoTime() - openingSince);
       return skipToStoredOffset(() -> threadContext.deadline.optional(wanted, this::await)) - 1;
     } catch (Failure failure) {
       if (failure.isFatal()) {
@@ -308,6 +309,10 @@ public final class StoreOwnership {
       throw new org.apache.kafka.common.errors.TimeoutException(
           "Tidemark has not opened " + this + " yet: " + failure.getMessage());
     }
+  }
+
+  private boolean isPutOff() {
+    return threadContext.isCurrent() && threadContext.listener(OpensTogether.class).putsOff(this);
   }
 
   /**
