@@ -11,11 +11,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.tidemark.client.DevCluster;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -244,6 +246,68 @@ class SuppressTest {
     var said = Stream.of(false, true).map(SuppressTest::overflow).toList();
     assertTrue(said.get(0).contains("[1001/1000] records"), said.get(0));
     assertEquals(said.get(0), said.get(1));
+  }
+
+  /** On the heap such a job dies. Each joined value has a number of its own. */
+  @Test
+  void anEmissionThatFlushesARecordCacheBeforeTheBufferRepeatsAndLosesNothing() {
+    var twins = new Twins();
+    var job = twins.job;
+    var joined = new ConcurrentHashMap<String, String>();
+    var numbers = new AtomicInteger();
+    var builder = new StreamsBuilder();
+    var input = builder.<String, String>stream(job);
+    var cards = input.filter((key, side) -> side.equals("a")).toTable(Materialized.as("cards"));
+    var limits = input.filter((key, side) -> side.equals("b")).toTable(Materialized.as("limits"));
+    var both = cards.outerJoin(limits, (card, limit) -> "" + numbers.incrementAndGet());
+    both.toStream().foreach(joined::put);
+    both.suppress(Twins.limit(5000, unbounded(), "held"))
+        .toStream()
+        .leftJoin(limits, (number, limit) -> number)
+        .to(job + "-out");
+    twins.settings.putAll(Map.of("statestore.cache.max.bytes", 20_000, "commit.interval.ms", 1000));
+    try (var instance = new Instance(builder.build(), twins.on(true))) {
+      for (; twins.sent < 10_000; twins.sent++) {
+        var side = twins.random.nextBoolean() ? "a" : "b";
+        var key = "k" + twins.random.nextInt(800);
+        Broker.PRODUCER.send(new ProducerRecord<>(job, 0, 10L * twins.sent, key, side));
+      }
+      instance.await("the input", () -> Twins.committed(job, job) == twins.sent);
+      Broker.PRODUCER.send(new ProducerRecord<>(job, 0, 1_000_000L, "end", "a"));
+      instance.await("the end", () -> Twins.committed(job, job) > twins.sent);
+    }
+    var last = new HashMap<String, String>();
+    var seen = new HashSet<String>();
+    for (var result : Broker.committed(job + "-out")) {
+      assertTrue(seen.add(result.value()), result.value() + " is repeated");
+      last.put(result.key(), result.value());
+    }
+    joined.remove("end");
+    assertEquals(joined, last);
+  }
+
+  @Test
+  void withoutTransactionsARecordWhoseEmissionFailsStaysBuffered() {
+    var twins = new Twins();
+    var job = twins.job;
+    var builder = new StreamsBuilder();
+    builder
+        .<String, String>table(job, Materialized.as("table"))
+        .suppress(Twins.limit(5000, unbounded(), "held"))
+        .toStream()
+        .peek((key, value) -> twins.crashIfDue(job))
+        .to(job + "-out");
+    twins.settings.put("processing.guarantee", "at_least_once");
+    twins.untilCrash.set(1);
+    var onDeath = StreamThreadExceptionResponse.REPLACE_THREAD;
+    try (var instance = new Instance(builder.build(), twins.on(true), onDeath)) {
+      Broker.PRODUCER.send(new ProducerRecord<>(job, 0, 0L, "first", "v"));
+      instance.await("the first", () -> Twins.committed(job, job) == 1);
+      Broker.PRODUCER.send(new ProducerRecord<>(job, 0, 9000L, "second", "v"));
+      instance.await("the second", () -> Twins.committed(job, job) == 2);
+    }
+    assertEquals(
+        List.of("first"), Broker.committed(job + "-out").stream().map(it -> it.key()).toList());
   }
 
   private static String overflow(boolean onTidemark) {

@@ -158,6 +158,14 @@ final class BufferedRecords {
     markDirty(slot);
   }
 
+  /** Undoes an eviction, unless its key has a newer record. It calls no node. */
+  void putBack(long time, Encoded record) {
+    var slot = byKey.get(record.key());
+    if (slot == null || slot.value == null) {
+      put(time, record);
+    }
+  }
+
   private Slot firstSlot() {
     while (true) {
       var first = ordered.isEmpty() ? null : ordered.firstEntry().getValue();

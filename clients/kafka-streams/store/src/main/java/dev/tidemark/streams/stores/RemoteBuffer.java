@@ -6,11 +6,14 @@ import dev.tidemark.streams.changelog.BufferIndex.Place;
 import dev.tidemark.streams.changelog.SegmentFeeder;
 import dev.tidemark.streams.internals.BufferValues;
 import dev.tidemark.streams.internals.HeapBuffer;
+import dev.tidemark.streams.internals.HeapBuffer.Encoded;
 import dev.tidemark.streams.internals.Suppression;
 import dev.tidemark.streams.rows.RowLayout;
 import dev.tidemark.streams.rows.StoreSpec;
 import dev.tidemark.streams.thread.ThreadContext;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -42,6 +45,10 @@ public final class RemoteBuffer<K, V> extends RemoteStore
   private static final ByteArraySerializer BYTES = new ByteArraySerializer();
 
   private final HeapBuffer<K, V> codec;
+
+  /** The records on their way out, the latest first. Their prior values are still the table's. */
+  private final Deque<Encoded> emitting = new ArrayDeque<>();
+
   private Sensor sizeSensor;
   private Sensor countSensor;
 
@@ -118,16 +125,37 @@ public final class RemoteBuffer<K, V> extends RemoteStore
       if (first == null) {
         return;
       }
-      // Until that returns, the next processors see the key's prior value.
-      emit.accept(codec.decode(first));
-      records().evict(first.key());
+      emit(first, emit);
+    }
+  }
+
+  /**
+   * The record leaves first. A lookup behind this buffer can flush a record cache before it, and so
+   * put and evict again within {@code emit} (KAFKA-16355).
+   */
+  private void emit(Encoded record, Consumer<Eviction<K, Change<V>>> emit) {
+    var buffered = records();
+    long time = buffered.firstTime();
+    var decoded = codec.decode(record);
+    buffered.evict(record.key());
+    emitting.push(record);
+    try {
+      emit.accept(decoded);
+    } catch (Throwable thrown) {
+      // Without transactions, its delete could still be logged.
+      buffered.putBack(time, record);
+      throw thrown;
+    } finally {
+      emitting.pop();
     }
   }
 
   @Override
   @SuppressWarnings("unchecked")
   public Maybe<ValueTimestampHeaders<V>> priorValueForBuffered(K key) {
-    var record = records().get(codec.encodeKey(key));
+    var encoded = codec.encodeKey(key);
+    var inHand = emitting.stream().filter(it -> it.key().equals(encoded)).findFirst();
+    var record = inHand.orElseGet(() -> records().get(encoded));
     return record == null
         ? Maybe.undefined()
         : (Maybe<ValueTimestampHeaders<V>>) codec.decodePrior(key, record);
