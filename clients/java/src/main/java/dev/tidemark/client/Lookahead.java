@@ -82,7 +82,7 @@ public final class Lookahead implements RowReader {
     if (!awaited.isEmpty()) {
       owner.reader.awaitPrefetch(range.start(), awaited);
     }
-    boolean isWithin = owner.state.overlay.declaredPrefix(range) != null;
+    boolean isWithin = owner.state.rules.declaredPrefix(range) != null;
     // Real reads of a prefix take no more than is prefetched for them.
     int limit = isWithin ? owner.reader.depth.plan().rows() : PREFIX_PAGE_ROWS;
     Slice known;

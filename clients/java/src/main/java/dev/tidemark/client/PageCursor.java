@@ -32,10 +32,10 @@ public final class PageCursor {
       return null;
     }
     Slice page = null;
-    long expired;
+    long time;
     synchronized (owner) {
       owner.check();
-      expired = owner.overlay.expired();
+      time = owner.overlay.time;
       // Between small spans, each gap would cost a round trip.
       if (ahead == null && owner.cache.skipKnown(unread, false) == null) {
         page = reader.cachedPage(unread, false, MAX_PAGE_ROWS);
@@ -46,6 +46,6 @@ public final class PageCursor {
       page = ahead.take(none -> {});
     }
     unread = unread.rest(page.range(), false);
-    return page.rows().stream().filter(row -> row.isLive(expired)).toList();
+    return page.rows().stream().filter(row -> owner.rules.isLive(row, time)).toList();
   }
 }

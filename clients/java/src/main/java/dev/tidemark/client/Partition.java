@@ -94,17 +94,18 @@ public final class Partition implements RowReader, AutoCloseable {
    * prefix: as many as recent reads of prefixes have taken. It never waits and never fails.
    */
   public void prefetch(List<byte[]> keys) {
-    prefetch(keys, false);
+    prefetchAll(keys.stream().map(reader::wantedFrom).toList());
   }
 
   /** The same for the prefixes that {@link #range(Range, boolean, byte[])} will be given. */
   public void prefetchShared(List<byte[]> prefixes) {
-    prefetch(prefixes, true);
+    prefetchAll(prefixes.stream().map(Wanted::prefix).toList());
   }
 
-  private void prefetch(List<byte[]> starts, boolean areShared) {
+  /** The same for single rows and prefixes. Neighbours in the list may share a node's disk read. */
+  public void prefetchAll(List<Wanted> wanted) {
     try {
-      reader.prefetch(starts, areShared);
+      reader.prefetch(wanted);
     } catch (Failure lost) {
       // The temporary file has failed, and so has the ownership. The next read says so.
     }
@@ -160,7 +161,7 @@ public final class Partition implements RowReader, AutoCloseable {
     synchronized (state) {
       try {
         var row = state.cache.peek(() -> reader.knownRow(key));
-        return row == null || row.isLive(state.overlay.expired()) ? row : Row.ABSENT;
+        return row == null || state.rules.isLive(row, state.overlay.time) ? row : Row.ABSENT;
       } catch (Failure lost) {
         // As in a prefetch.
         return null;
@@ -176,7 +177,7 @@ public final class Partition implements RowReader, AutoCloseable {
     synchronized (state) {
       var slice =
           state.cache.peek(
-              () -> state.cache.read(range, prefetchesInReverse(), limit, reader.dead()));
+              () -> state.cache.read(range, prefetchesInReverse(), limit, reader.dead(range)));
       return slice == null ? List.of() : slice.rows();
     }
   }
@@ -209,7 +210,7 @@ public final class Partition implements RowReader, AutoCloseable {
         return;
       }
       try {
-        state.put(key, value, timestamp, reader.dead());
+        state.put(key, value, timestamp, reader.dead(key));
       } catch (Failure lost) {
         // The temporary file has failed just now, with the same result.
         return;
@@ -373,7 +374,21 @@ public final class Partition implements RowReader, AutoCloseable {
 
   /** As in its settings: unsigned, and 0 for none. */
   public long retentionMs() {
-    return state.overlay.retentionMs;
+    return state.rules.retentionMs;
+  }
+
+  /** That of the row of {@code key}, which in a family is its member's. */
+  public long retentionMsOf(byte[] key) {
+    return state.rules.retentionMsOf(key);
+  }
+
+  /**
+   * In an open family: lets the rows with this tag expire, from now until the next open. Nodes hear
+   * of it with the next segment. It throws if the member has been given another retention.
+   */
+  public void setRetention(int tag, long retentionMs) {
+    checkHasNoLog();
+    state.rules.addMember(tag, retentionMs);
   }
 
   public Wire.Partition id() {

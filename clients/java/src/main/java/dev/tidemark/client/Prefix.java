@@ -45,12 +45,18 @@ public class Prefix implements Comparable<Prefix> {
 
   /** Up to and with the first bytes 00 01, or else the whole key. */
   public static Prefix escaped(byte[] key) {
+    int length = closedLength(key);
+    return new Prefix(key, length == 0 ? key.length : length);
+  }
+
+  /** How many bytes {@code key} has up to and with the first 00 01. 0 if it has none. */
+  public static int closedLength(byte[] key) {
     for (int at = 1; at < key.length; at++) {
       if (key[at] == 1 && key[at - 1] == 0) {
-        return new Prefix(key, at + 1);
+        return at + 1;
       }
     }
-    return new Prefix(key, key.length);
+    return 0;
   }
 
   /** Whether longer keys can have this prefix, if it was made by {@link #escaped}. */

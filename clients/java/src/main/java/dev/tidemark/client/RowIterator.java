@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** The rows of a range, in order. */
 public interface RowIterator extends Iterator<Row>, AutoCloseable {
@@ -66,8 +67,22 @@ public interface RowIterator extends Iterator<Row>, AutoCloseable {
     };
   }
 
+  /** What {@code change} makes of each, when it is taken. */
+  default RowIterator map(UnaryOperator<Row> change) {
+    return passingOn(change, this::close);
+  }
+
   /** These rows. The first {@link #close} also runs {@code action}. */
   default RowIterator onClose(Runnable action) {
+    return passingOn(
+        UnaryOperator.identity(),
+        () -> {
+          close();
+          action.run();
+        });
+  }
+
+  private RowIterator passingOn(UnaryOperator<Row> change, Runnable closeOnce) {
     var all = this;
     return new RowIterator() {
       private boolean isClosed;
@@ -79,15 +94,14 @@ public interface RowIterator extends Iterator<Row>, AutoCloseable {
 
       @Override
       public Row next() {
-        return all.next();
+        return change.apply(all.next());
       }
 
       @Override
       public void close() {
         if (!isClosed) {
           isClosed = true;
-          all.close();
-          action.run();
+          closeOnce.run();
         }
       }
     };
@@ -143,6 +157,13 @@ public interface RowIterator extends Iterator<Row>, AutoCloseable {
           throw new NoSuchElementException();
         }
         return part.next();
+      }
+
+      @Override
+      public void close() {
+        if (part != null) {
+          part.close();
+        }
       }
     };
   }

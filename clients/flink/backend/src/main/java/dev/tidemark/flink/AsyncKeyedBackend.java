@@ -56,7 +56,7 @@ final class AsyncKeyedBackend<K> implements AsyncKeyedStateBackend<K> {
       SubtaskState<K> subtask, StateBackend.KeyedStateBackendParameters<K> parameters) {
     this.subtask = subtask;
     executionConfig = parameters.getEnv().getExecutionConfig();
-    prefetcher = new Prefetcher<>(parameters, subtask.stores, subtask.keys);
+    prefetcher = new Prefetcher<>(parameters, subtask.store, subtask.keys);
     overlap = new Overlap(parameters);
   }
 

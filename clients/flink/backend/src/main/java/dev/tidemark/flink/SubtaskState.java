@@ -14,12 +14,13 @@ import dev.tidemark.flink.config.TidemarkOptions;
 import dev.tidemark.flink.savepoint.CanonicalRestore;
 import dev.tidemark.flink.savepoint.CanonicalSavepoint;
 import dev.tidemark.flink.store.Shard;
+import dev.tidemark.flink.store.Store;
 import dev.tidemark.flink.store.StoreNames;
-import dev.tidemark.flink.store.Stores;
 import dev.tidemark.flink.table.Catalog;
 import dev.tidemark.flink.timers.TimerQueues;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.RunnableFuture;
 import java.util.concurrent.TimeUnit;
@@ -50,7 +51,7 @@ import org.apache.flink.util.FlinkRuntimeException;
 import org.apache.flink.util.IOUtils;
 import org.apache.flink.util.StateMigrationException;
 
-/** What a subtask has under either state API: its stores, states, timers and checkpoints. */
+/** What a subtask has under either state API: its store, states, timers and checkpoints. */
 final class SubtaskState<K> {
   final TypeSerializer<K> keys;
   final Catalog catalog;
@@ -60,7 +61,7 @@ final class SubtaskState<K> {
   /** Closing it cancels running checkpoints, and ends the ownership of all partitions. */
   final CloseableRegistry resources;
 
-  final Stores stores;
+  final Store store;
   private final int maxParallelism;
   private final StreamCompressionDecorator compression;
   private final boolean savepointsAreCanonical;
@@ -90,9 +91,9 @@ final class SubtaskState<K> {
       var client = client(settings, zone, parameters.getEnv());
       resources.registerCloseable(client::close);
       var config = client.client.config();
-      var stores = new Stores(config, names, layout, parameters.getEnv()::failExternally);
-      resources.registerCloseable(stores);
-      return new SubtaskState<>(settings, parameters, stores, resources);
+      var store = new Store(config, names, layout, parameters.getEnv()::failExternally);
+      resources.registerCloseable(store);
+      return new SubtaskState<>(settings, parameters, store, resources);
     } catch (IOException | StateMigrationException | RuntimeException e) {
       IOUtils.closeQuietly(resources);
       // Restarts are never suppressed, even for a bad setting. Flink would discard the checkpoints
@@ -123,18 +124,18 @@ final class SubtaskState<K> {
   private SubtaskState(
       Settings settings,
       StateBackend.KeyedStateBackendParameters<K> parameters,
-      Stores stores,
+      Store store,
       CloseableRegistry resources)
       throws IOException, StateMigrationException {
     var environment = parameters.getEnv();
-    this.stores = stores;
+    this.store = store;
     this.resources = resources;
     keyGroups = parameters.getKeyGroupRange();
     maxParallelism = parameters.getNumberOfKeyGroups();
     compression = AbstractStateBackend.getCompressionDecorator(environment.getExecutionConfig());
     savepointsAreCanonical = settings.savepointsAreCanonical();
     var userCode = environment.getUserCodeClassLoader().asClassLoader();
-    catalog = new Catalog(stores, parameters.getTtlTimeProvider());
+    catalog = new Catalog(store, parameters.getTtlTimeProvider());
 
     var handles = parameters.getStateHandles().stream().filter(Objects::nonNull).toList();
     boolean isCanonical = handles.stream().anyMatch(SavepointKeyedStateHandle.class::isInstance);
@@ -143,7 +144,7 @@ final class SubtaskState<K> {
     var submitted = environment.getJobConfiguration();
     var ids = SnapshotIds.ofSubmission(parameters.getJobID(), new Settings(submitted));
     var lock =
-        new NameLock(stores.config(), stores.names.job(), parameters.getJobID(), ids, submitted);
+        new NameLock(store.config(), store.names.job(), parameters.getJobID(), ids, submitted);
     boolean ownsState = settings.claimsSavepoint || checkpoint.wasTakenBy(ids);
     lock.acquire(
         environment.getTaskInfo().getAttemptNumber() > 0,
@@ -151,24 +152,27 @@ final class SubtaskState<K> {
         new LastRefusal(environment::getGlobalAggregateManager));
     lock.keep(environment.getUserCodeClassLoader());
     JobManagersLock.request(environment, lock);
+    if (isCanonical) {
+      store.open(Map.of());
+    }
     keys =
         isCanonical
             ? new CanonicalRestore<>(catalog, parameters.getKeySerializer(), maxParallelism)
                 .restore(handles, keyGroups, userCode)
-            : checkpoint.restore(parameters.getKeySerializer(), stores, catalog);
-    checkpointer = new Checkpointer<>(stores, catalog, keys, ids, resources);
+            : checkpoint.restore(parameters.getKeySerializer(), store, catalog);
+    checkpointer = new Checkpointer<>(store, catalog, keys, ids, resources);
     addMetrics(parameters.getMetricGroup().addGroup(TidemarkStateBackend.NAME));
   }
 
   private void addMetrics(MetricGroup group) {
-    var counters = stores.counters;
-    group.gauge("crossZoneBytes", stores::crossZoneBytes);
+    var counters = store.counters;
+    group.gauge("crossZoneBytes", store::crossZoneBytes);
     group.gauge("cacheHits", counters.hits::sum);
     group.gauge("nodeRequests", counters.misses::sum);
     group.gauge("readWaitMs", () -> TimeUnit.NANOSECONDS.toMillis(counters.waitNanos.sum()));
-    group.gauge("tailBytes", () -> stores.shards().stream().mapToLong(Shard::tailBytes).sum());
-    group.gauge("heapBytes", stores.cache::reservedBytes);
-    group.gauge("dirtyRows", stores.cache::dirtyRows);
+    group.gauge("tailBytes", () -> store.shards().stream().mapToLong(Shard::tailBytes).sum());
+    group.gauge("heapBytes", store.cache::reservedBytes);
+    group.gauge("dirtyRows", store.cache::dirtyRows);
   }
 
   <T extends PriorityComparable<? super T> & Keyed<?>> KeyGroupedInternalPriorityQueue<T> timers(
@@ -184,7 +188,7 @@ final class SubtaskState<K> {
   RunnableFuture<SnapshotResult<KeyedStateHandle>> snapshot(
       long checkpoint, long timestamp, CheckpointStreamFactory streams, CheckpointOptions options)
       throws Exception {
-    stores.check();
+    store.check();
     if (!options.getCheckpointType().isSavepoint() || !savepointsAreCanonical) {
       return checkpointer.snapshot(checkpoint, options, streams);
     }
@@ -200,7 +204,7 @@ final class SubtaskState<K> {
   }
 
   CanonicalSavepoint<K> canonicalSavepoint(long snapshotId) {
-    stores.check();
-    return new CanonicalSavepoint<>(stores, catalog, keys, maxParallelism, compression, snapshotId);
+    store.check();
+    return new CanonicalSavepoint<>(store, catalog, keys, maxParallelism, compression, snapshotId);
   }
 }

@@ -1,6 +1,5 @@
 package dev.tidemark.flink;
 
-import dev.tidemark.client.Prefix;
 import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.prefetch.Prefetcher;
 import dev.tidemark.flink.rows.Codec;
@@ -50,7 +49,7 @@ final class SyncKeyedBackend<K> extends VersionedKeyedBackend<K> {
       Tracking tracking) {
     super(subtask, parameters, tracking);
     this.subtask = subtask;
-    prefetcher = new Prefetcher<>(parameters, subtask.stores, keySerializer);
+    prefetcher = new Prefetcher<>(parameters, subtask.store, keySerializer);
     context = new SyncContext<>(keySerializer, numberOfKeyGroups, () -> currentKey, prefetcher);
   }
 
@@ -140,11 +139,7 @@ final class SyncKeyedBackend<K> extends VersionedKeyedBackend<K> {
       if (table.shape != Shape.QUEUE && schema.keyGroups().contains(keyGroup)) {
         var codec =
             new KeyCodec<K, N>(table.id, table.shape, keySerializer, schema.namespaceSerializer());
-        table
-            .rows(keyGroup)
-            .map(row -> Prefix.escaped(row.key))
-            .distinct()
-            .forEach(prefix -> found.add(codec.parse(prefix.key)));
+        table.prefixes(keyGroup).forEach(prefix -> found.add(codec.parse(prefix)));
       }
     }
     return found.stream();

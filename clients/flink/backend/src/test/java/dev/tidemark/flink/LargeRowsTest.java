@@ -2,10 +2,10 @@ package dev.tidemark.flink;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -117,26 +117,42 @@ class LargeRowsTest {
   }
 
   @Test
-  void anUpdateWithAnElementThatIsTooLargeLeavesTheListAsItWas() throws Exception {
-    var subtask = job.sync();
-    subtask.setCurrentKey(1);
-    var list =
-        subtask.getPartitionedState(
-            "",
-            StringSerializer.INSTANCE,
-            new org.apache.flink.api.common.state.ListStateDescriptor<>("list", String.class));
-    list.add("kept");
-    var tooLarge = List.of("small", "x".repeat(9 * MIB));
-    TestJob.assertFails("the state list", () -> list.update(tooLarge));
-    assertIterableEquals(List.of("kept"), list.get());
-
-    var restored = job.async(job.checkpoint(subtask, 1));
-    ListState<String> same = restored.state(new ListStateDescriptor<>("list", String.class));
-    restored.record(
+  void asyncStateReadsAndReplacesValuesInPieces() throws Exception {
+    var large = "x".repeat(9 * MIB);
+    var first = job.async();
+    var valueName = new ValueStateDescriptor<>("value", String.class);
+    var listName = new ListStateDescriptor<>("list", String.class);
+    var mapName = new MapStateDescriptor<>("map", Integer.class, String.class);
+    first.record(
         1,
         () -> {
-          TestJob.assertFails("the state list", () -> same.update(tooLarge));
-          assertIterableEquals(List.of("kept"), same.get());
+          first.<ValueState<String>>state(valueName).update(large);
+          first.<ListState<String>>state(listName).addAll(List.of("small", large, "last"));
+          first.<MapState<Integer, String>>state(mapName).putAll(Map.of(1, large, 2, "", 3, large));
         });
+
+    var subtask = job.async(job.checkpoint(first.backend, 1));
+    first.backend.dispose();
+    ValueState<String> value = subtask.state(valueName);
+    ListState<String> list = subtask.state(listName);
+    MapState<Integer, String> map = subtask.state(mapName);
+    var found = new ArrayList<String>();
+    subtask.record(1, () -> value.asyncValue().thenAccept(found::add));
+    subtask.record(1, () -> map.asyncGet(1).thenAccept(found::add));
+    subtask.record(
+        1,
+        () -> {
+          list.get().forEach(found::add);
+          // It shows the map as it was at the call, though its last entry is on a later page.
+          var earlier = map.values().iterator();
+          map.put(3, "y".repeat(9 * MIB));
+          map.clear();
+          earlier.forEachRemaining(found::add);
+          value.clear();
+          list.clear();
+        });
+    subtask.drain();
+    assertTrue(List.of(large, large, "small", large, "last", large, "", large).equals(found));
+    assertEquals(0, job.storedRows(job.checkpoint(subtask.backend, 2)));
   }
 }

@@ -42,15 +42,20 @@ class ReleasedStateTest {
   @AutoClose private final TestJob rocksDb = new TestJob();
 
   @BeforeAll
-  static void startOnTheOldBuckets(@TempDir Path folder) throws IOException {
+  static void startOnTheOldBuckets(@TempDir Path folder) throws Exception {
     first = start("c591417b", folder);
     second = start("30b3ca48", folder);
   }
 
-  private static DevCluster start(String build, Path parent) throws IOException {
+  private static DevCluster start(String build, Path parent) throws Exception {
     var folder = parent.resolve(build);
     CompressionUtils.extractTarFile("src/test/resources/" + build + ".tar.gz", folder.toString());
-    return new DevCluster(folder, "--nodes=1", "--", "--threads=2");
+    var cluster = new DevCluster(folder, "--nodes=1", "--", "--threads=2");
+    var raise =
+        new ProcessBuilder(
+            DevCluster.binary(), "raise-format", "--yes", "--nodes", cluster.nodes().get(0));
+    assertEquals(0, raise.start().waitFor());
+    return cluster;
   }
 
   private KeyedStateHandle[] handles(DevCluster cluster, String name) throws IOException {

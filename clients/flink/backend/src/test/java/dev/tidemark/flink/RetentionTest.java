@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.flink.api.common.state.ListState;
 import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.state.StateTtlConfig;
+import org.apache.flink.api.common.state.ValueStateDescriptor;
 import org.apache.flink.api.common.typeutils.base.StringSerializer;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.checkpoint.SavepointType;
@@ -47,24 +48,18 @@ class RetentionTest {
     return subtask.getKeys("list", "").sorted().toList();
   }
 
-  /** On the job's wall clock, and at least as long on the monotonic one. */
-  private void pass(long ms) throws InterruptedException {
-    Thread.sleep(ms);
-    job.clock.addAndGet(ms);
-  }
-
   @Test
   void rowsAreDroppedByTheLatestTtlAndALongerOneBringsNoneBack() throws Exception {
     var subtask = job.sync();
     list(subtask, 1, ttl(100)).add(0);
-    pass(100);
+    job.pass(100);
     list(subtask, 2, ttl(100)).add(0);
     subtask = job.sync(job.checkpoint(subtask, 1));
     var third = list(subtask, 3, ttl(1000));
-    pass(999);
+    job.pass(999);
     third.add(0);
     assertEquals(List.of(2, 3), storedKeys(subtask));
-    pass(1);
+    job.pass(1);
     third.add(0);
     assertEquals(List.of(3), storedKeys(subtask));
   }
@@ -94,10 +89,10 @@ class RetentionTest {
       list(subtask, key, ttl(1)).addAll(List.of(key, -key));
     }
     var checkpoint = job.checkpoint(subtask, 1);
-    pass(10);
+    job.pass(10);
     job.config.set(TidemarkOptions.SHARDS, newShards);
     subtask = job.sync(checkpoint);
-    pass(10);
+    job.pass(10);
     for (int key = 0; key < 50; key++) {
       Assertions.assertIterableEquals(List.of(key, -key), list(subtask, key, null).get());
     }
@@ -107,14 +102,35 @@ class RetentionTest {
   @Timeout(value = 3, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aListThatWasTooLongForTheCacheIsReplacedAfterItsRowsHaveBeenDropped() throws Exception {
     var subtask = job.sync();
-    list(subtask, 1, ttl(100)).addAll(Collections.nCopies(5000, 0));
+    list(subtask, 1, ttl(100)).addAll(Collections.nCopies(400_000, 0));
     job.checkpoint(subtask, 1);
     list(subtask, 1, ttl(100)).get();
-    pass(100);
+    job.pass(100);
     list(subtask, 2, ttl(100)).add(0);
     assertEquals(List.of(2), storedKeys(subtask));
     list(subtask, 1, ttl(100)).update(List.of(7));
     Assertions.assertIterableEquals(List.of(7), list(subtask, 1, ttl(100)).get());
+  }
+
+  @Test
+  void eachStateOfAShardExpiresByItsOwnTtlAndOnlyOnceItIsRegistered() throws Exception {
+    var other = new ValueStateDescriptor<>("other", Integer.class);
+    other.enableTimeToLive(ttl(3_600_000).build());
+    var subtask = job.sync();
+    list(subtask, 1, ttl(100)).add(7);
+    subtask.getPartitionedState("", StringSerializer.INSTANCE, other).update(0);
+
+    subtask = job.sync(job.checkpoint(subtask, 1));
+    subtask.setCurrentKey(2);
+    var value = subtask.getPartitionedState("", StringSerializer.INSTANCE, other);
+    job.pass(100);
+    value.update(0);
+    assertEquals(3, job.storedRows(job.checkpoint(subtask, 2)));
+
+    list(subtask, 2, ttl(100));
+    value.update(1);
+    assertEquals(2, job.storedRows(job.checkpoint(subtask, 3)));
+    assertEquals(List.of(), storedKeys(subtask));
   }
 
   @BeforeEach

@@ -92,7 +92,7 @@ class SecretsInLogsTest {
   private void runAll(String tokenFile) throws Exception {
     assertEquals("", run(KEY, 1));
     assertFails("map", KEY.repeat(1_000), 1);
-    assertFails("map", KEY, 400_000);
+    assertEquals("", run(KEY, 400_000));
 
     var wrong = Files.writeString(DEV.folder.resolve("wrong.token"), Secrets.WRONG_TOKEN);
     config.set(TidemarkOptions.TOKEN_FILE, wrong.toString());

@@ -111,14 +111,15 @@ class SettingsTest {
   }
 
   @Test
-  void aValueThatIsTooLargeFailsWithItsStatesName() throws Exception {
+  void aKeyThatIsTooLongFailsWithItsStatesName() throws Exception {
     var subtask = job.sync();
     subtask.setCurrentKey(1);
     var state =
         subtask.getPartitionedState(
-            "", StringSerializer.INSTANCE, new ValueStateDescriptor<>("photo", byte[].class));
-    assertFails(
-        "could not write the state photo: a value of", () -> state.update(new byte[9 << 20]));
+            "x".repeat(17 << 10),
+            StringSerializer.INSTANCE,
+            new ValueStateDescriptor<>("photo", byte[].class));
+    assertFails("could not write the state photo: a key of", () -> state.update(new byte[1]));
     assertNull(state.value());
   }
 }

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.tidemark.client.RecordPacker;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,6 +16,7 @@ import org.apache.flink.api.common.typeutils.base.IntSerializer;
 import org.apache.flink.api.common.typeutils.base.StringSerializer;
 import org.apache.flink.api.java.tuple.Tuple2;
 import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
+import org.apache.flink.runtime.state.internal.InternalKvState;
 import org.apache.flink.streaming.api.operators.TimerHeapInternalTimer;
 import org.apache.flink.streaming.api.operators.TimerSerializer;
 import org.junit.jupiter.api.AutoClose;
@@ -49,8 +51,12 @@ class SyncCallsTest {
   }
 
   @Test
-  void aPutAllWithAValueThatIsTooLargeWritesNothing() throws Exception {
-    var entries = new TreeMap<>(Map.of("short", "", "x", "x".repeat(9 << 20)));
+  @SuppressWarnings("unchecked")
+  void aPutAllWithAKeyThatIsTooLongWritesNothing() throws Exception {
+    // It leaves no room for a long key's hash.
+    var namespace = "x".repeat(RecordPacker.MAX_KEY_BYTES - 50);
+    ((InternalKvState<?, String, ?>) map).setCurrentNamespace(namespace);
+    var entries = new TreeMap<>(Map.of("short", "", "x".repeat(100), ""));
     TestJob.assertFails("the state map", () -> map.putAll(entries));
     assertTrue(map.isEmpty());
   }

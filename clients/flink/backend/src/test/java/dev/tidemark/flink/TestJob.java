@@ -12,7 +12,6 @@ import dev.tidemark.flink.cluster.Releases;
 import dev.tidemark.flink.cluster.SnapshotPath;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
-import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.store.StoreNames;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -262,30 +261,40 @@ public final class TestJob extends VersionedTestJob implements AutoCloseable {
         .collect(Collectors.toSet());
   }
 
-  /** Those that the bucket has of a {@link Sample}'s stores, once all releases are durable. */
+  /** Those that the bucket has of the operator's store, once all releases are durable. */
   Set<String> storedSnapshots() {
     Releases.flush();
     var names = StoreNames.of(config.get(TidemarkOptions.JOB), SuiteBackend.SUBTASK);
-    var stores =
-        List.of(
-            StoreNames.MAIN,
-            RowKeys.stateId("expiring value"),
-            RowKeys.stateId("expiring list"),
-            RowKeys.stateId("expiring map"));
     var paths = new HashSet<String>();
     try (var client = new Client(new Settings(config).client(Settings.MIN_MEMORY_BYTES))) {
       for (int shard = 0; shard < KEY_GROUPS; shard++) {
-        for (int store : stores) {
-          var partition = names.partition(store, shard);
-          client
-              .snapshots()
-              .list(partition)
-              .join()
-              .forEach(it -> paths.add(new SnapshotPath(partition, it.getId()).toString()));
-        }
+        var partition = names.partition(shard);
+        client
+            .snapshots()
+            .list(partition)
+            .join()
+            .forEach(it -> paths.add(new SnapshotPath(partition, it.getId()).toString()));
       }
     }
     return paths;
+  }
+
+  /** How many rows the nodes show in the snapshots of a checkpoint. */
+  long storedRows(KeyedStateHandle checkpoint) throws IOException {
+    try (var client = new Client(new Settings(config).client(Settings.MIN_MEMORY_BYTES))) {
+      long rows = 0;
+      for (var path : snapshotsOf(checkpoint)) {
+        var it = SnapshotPath.parse(path);
+        rows += client.snapshots().scan(it.partition(), it.id(), Range.ALL).toList().size();
+      }
+      return rows;
+    }
+  }
+
+  /** On the job's wall clock, and at least as long on the monotonic one. */
+  void pass(long ms) throws InterruptedException {
+    Thread.sleep(ms);
+    clock.addAndGet(ms);
   }
 
   /** Whether an external reader gets any row of the subtask's first shard within {@code wait}. */
@@ -294,7 +303,7 @@ public final class TestJob extends VersionedTestJob implements AutoCloseable {
     var names = StoreNames.of(config.get(TidemarkOptions.JOB), SuiteBackend.SUBTASK);
     var settings = new Settings(config.clone().set(TidemarkOptions.REQUEST_TIMEOUT, wait));
     try (var client = new Client(settings.client(Settings.MIN_MEMORY_BYTES))) {
-      var reader = client.reader(names.partition(StoreNames.MAIN, 0), 0);
+      var reader = client.reader(names.partition(0), 0);
       return reader.scan(new Range(new byte[0], null), false).value().hasNext();
     } catch (Failure refusal) {
       assertEquals(Failure.Kind.RETRY, refusal.kind(), refusal::toString);

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
+import dev.tidemark.flink.rows.Elements;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.flink.api.common.state.ListStateDescriptor;
@@ -81,15 +82,27 @@ class WriteBackTest {
   }
 
   @Test
-  void aListThatLosesItsOldestElementAndGainsOneSendsTwoRows() throws Exception {
+  void aListThatLosesItsOldestElementAndGainsOneSendsOnlyItsEnds() throws Exception {
     var subtask = job.sync();
-    state(subtask, 1, LIST).update(LongStream.range(0, 1000).boxed().toList());
+    state(subtask, 1, LIST).update(LongStream.range(0, 10_000).boxed().toList());
     subtask = job.sync(job.checkpoint(subtask, 1));
-    var next = LongStream.range(1, 1001).boxed().toList();
+    var next = LongStream.range(1, 10_001).boxed().toList();
     state(subtask, 1, LIST).update(next);
     var checkpoint = job.checkpoint(subtask, 2);
-    assertTrue(writtenBytes(checkpoint) < 60, writtenBytes(checkpoint) + " bytes were sent");
+    long bytes = writtenBytes(checkpoint);
+    assertTrue(bytes < 2 * Elements.CHUNK_BYTES + 100, bytes + " bytes were sent");
     assertIterableEquals(next, state(job.sync(checkpoint), 1, LIST).get());
+  }
+
+  @Test
+  void aListOfManyFlushesBecomesOneRowWhenItIsReplaced() throws Exception {
+    var subtask = job.sync();
+    for (long element = 1; element <= 5; element++) {
+      state(subtask, 1, LIST).add(element);
+      assertEquals(element, job.storedRows(job.checkpoint(subtask, element)));
+    }
+    state(subtask, 1, LIST).update(List.of(2L, 3L, 4L, 5L, 6L));
+    assertEquals(1, job.storedRows(job.checkpoint(subtask, 6)));
   }
 
   @Test

@@ -3,12 +3,12 @@ package dev.tidemark.client.cache;
 import static dev.tidemark.client.cache.Constants.MAX_EXPECTED_WRITE_BYTES;
 import static dev.tidemark.client.cache.Constants.PREFETCH_CREDIT_PASSES;
 
+import dev.tidemark.client.KeyRules;
 import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Prefix;
 import dev.tidemark.client.Range;
 import dev.tidemark.client.Row;
 import dev.tidemark.client.Slice;
-import dev.tidemark.client.Wire;
 import dev.tidemark.client.pages.PagePool;
 import java.util.Arrays;
 import java.util.List;
@@ -33,7 +33,7 @@ public final class KnownRanges {
   /** Some known rows. {@code rest} is what their scan has left at a gap, or null for no gap. */
   public record Count(int rows, Range rest) {}
 
-  private final boolean escaped;
+  final KeyRules rules;
   private final PartitionCounters counters;
   final EntryLog log;
   private final KnownKeys keys;
@@ -48,8 +48,8 @@ public final class KnownRanges {
   /** See {@link #peek}. */
   private boolean isPeeking;
 
-  public KnownRanges(Wire.Settings settings, PartitionCounters counters, PagePool pool) {
-    escaped = settings.getEscapedPrefix();
+  public KnownRanges(KeyRules rules, PartitionCounters counters, PagePool pool) {
+    this.rules = rules;
     this.counters = counters;
     log = new EntryLog(pool, new Entries());
     keys = new KnownKeys(pool, log);
@@ -120,7 +120,14 @@ public final class KnownRanges {
   public Slice read(Range range, boolean reverse, int limit, long limitBytes, long dead) {
     var own = spansOfPrefix(range.start());
     var slice = own == null ? null : own.read(range, reverse, limit, limitBytes, dead);
-    return slice != null ? slice : spans.ordered.read(range, reverse, limit, limitBytes, dead);
+    return slice != null
+        ? slice
+        : spans.ordered.read(range, reverse, limit, limitBytes, deadAnywhere(dead));
+  }
+
+  /** A family's ordered spans have rows of several members, and {@code dead} is only one's. */
+  private long deadAnywhere(long dead) {
+    return rules.isFamily ? KeyRules.NEVER : dead;
   }
 
   /** What a scan of {@code range} has left when it comes to a gap. Null if it comes to none. */
@@ -155,10 +162,7 @@ public final class KnownRanges {
    * result is valid until the cache is next called.
    */
   public SpanIndex spansFor(Prefix prefix) {
-    if (!escaped
-        || prefix == null
-        || !prefix.isClosed()
-        || !prefix.equals(Prefix.escaped(prefix.key))) {
+    if (prefix == null || rules.isSingle(prefix) || !prefix.equals(rules.prefix(prefix.key))) {
       return spans.ordered;
     }
     return spans.of(prefix);
@@ -187,7 +191,7 @@ public final class KnownRanges {
       int size = SpanEntry.sizeOf(row);
       expectedWriteBytes = size <= MAX_EXPECTED_WRITE_BYTES ? size : 0;
     }
-    spans.ordered.write(row, dead);
+    spans.ordered.write(row, deadAnywhere(dead));
   }
 
   /** Takes in the present row of a key, or its absence. */
@@ -258,8 +262,8 @@ public final class KnownRanges {
 
   /** Null if {@code key} has no declared prefix, or none has spans. */
   private SpanIndex spansOfPrefix(byte[] key) {
-    var prefix = spans.hasPrefixes() ? Prefix.escaped(key) : null;
-    return prefix != null && prefix.isClosed() ? spans.of(prefix) : null;
+    var prefix = spans.hasPrefixes() ? rules.prefix(key) : null;
+    return prefix != null && !rules.isSingle(prefix) ? spans.of(prefix) : null;
   }
 
   private Span spanOf(byte[] key) {

@@ -86,7 +86,7 @@ final class SpanDirectory {
   private SpanIndex treeOf(long entry, byte[] start) {
     return log.kind(entry) == EntryLog.Kind.ORDERED_SPAN
         ? ordered
-        : several.get(Prefix.escaped(start));
+        : several.get(cache.rules.prefix(start));
   }
 
   void clear() {

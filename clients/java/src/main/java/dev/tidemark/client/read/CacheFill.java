@@ -138,7 +138,7 @@ public final class CacheFill {
 
   /** Caches what {@link #layOver} has made of {@code page}, and returns it. */
   Slice learn(Scan scan, PackedAnswer.Result page, Slice present) {
-    if (owner.overlay.declaredPrefix(scan.range) != null) {
+    if (owner.rules.declaredPrefix(scan.range) != null) {
       reader.prefixFilter.noteAnswer(present.rows().isEmpty());
     }
     boolean isQueue = scan.continues && scan.prefix == null;

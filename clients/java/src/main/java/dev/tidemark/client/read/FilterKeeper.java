@@ -72,6 +72,11 @@ public final class FilterKeeper {
     return filter.isWhole();
   }
 
+  /** Whether most reads have found nothing, even if there is no room for a filter. */
+  boolean isWanted() {
+    return isBusy;
+  }
+
   /** See {@link KeyFilter#excludes}. */
   boolean excludes(Prefix key, long dead) {
     boolean isAbsent = filter.excludes(key, dead);

@@ -9,6 +9,7 @@ import static dev.tidemark.client.read.Constants.MIN_UNCACHED_SHARE;
 import static dev.tidemark.client.read.Constants.PAGE_BYTES_PER_ROW;
 
 import dev.tidemark.client.Failure;
+import dev.tidemark.client.KeyRules;
 import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Prefix;
 import dev.tidemark.client.Range;
@@ -16,6 +17,7 @@ import dev.tidemark.client.RecordPacker;
 import dev.tidemark.client.Row;
 import dev.tidemark.client.RowIterator;
 import dev.tidemark.client.Slice;
+import dev.tidemark.client.Wanted;
 import dev.tidemark.client.cache.KnownRanges;
 import dev.tidemark.client.filter.KeyFilter;
 import dev.tidemark.client.state.PartitionState;
@@ -41,6 +43,7 @@ public final class PartitionReader {
   public final PageBounds pageBounds = new PageBounds();
   public final PrefetchDepth depth;
   final List<ScanCursor> cursors = new CopyOnWriteArrayList<>();
+  private final KeyRules rules;
   private final Overlay overlay;
   private final KnownRanges cache;
   private final PartitionCounters counters;
@@ -74,6 +77,7 @@ public final class PartitionReader {
     prefixFilter = keeper.apply(owner.prefixFilter);
     this.owner = owner;
     this.trips = trips;
+    rules = owner.rules;
     overlay = owner.overlay;
     cache = owner.cache;
     counters = owner.counters;
@@ -84,30 +88,31 @@ public final class PartitionReader {
     if (!RecordPacker.fits(key)) {
       return null;
     }
-    var prefix = overlay.prefix(key);
+    var prefix = rules.prefix(key);
     var row = row(key, prefix);
     synchronized (owner) {
-      if (!overlay.isSingle(prefix) && depth.isSampleDue()) {
+      // A family's absent keys are left to the filter, and must not set its other members' depth.
+      boolean counts = !rules.standsAlone(prefix) && (row.value != null || !rules.isFamily);
+      if (counts && depth.isSampleDue()) {
         int present = row.value == null ? 0 : 1;
         depth.sample(
             prefix, prefix.end(), new Range(key, Range.after(key)), true, present + 1, present);
       }
-      return row.isLive(overlay.expired()) ? row.value : null;
+      return rules.isLive(row, overlay.time) ? row.value : null;
     }
   }
 
   /** The row of {@code key}, which may have expired. It has no value if the key is absent. */
   Row row(byte[] key) {
-    return row(key, overlay.prefix(key));
+    return row(key, rules.prefix(key));
   }
 
   private Row row(byte[] key, Prefix prefix) {
-    var coming = overlay.isSingle(prefix) ? comingKeys : comingPrefixes;
-    var row = known(() -> knownRow(key), () -> coming.get(prefix));
+    var row = known(() -> knownRow(key), () -> coming(key, prefix));
     if (row != null) {
       return row;
     }
-    if (!overlay.isSingle(prefix)) {
+    if (!rules.standsAlone(prefix) && !(rules.isFamily && expectsAbsence())) {
       // As a range, so that the prefix's later keys become known too.
       var rows = fetchPage(new Range(key, Range.after(key)), false, 1, prefix, false).rows();
       synchronized (owner) {
@@ -122,6 +127,19 @@ public final class PartitionReader {
     }
     owner.settle();
     return fetchFirst(fill.lane(), fill).firstRow;
+  }
+
+  /** The prefetch that is under way for a get, or null. Needs the lock. */
+  private Prefetch coming(byte[] key, Prefix prefix) {
+    var own = comingKeys.get(prefix.length == key.length ? prefix : new Prefix(key, key.length));
+    return own != null || rules.standsAlone(prefix) ? own : comingPrefixes.get(prefix);
+  }
+
+  /** Whether most gets find nothing. A node answers those by its filters, but not a range. */
+  private boolean expectsAbsence() {
+    synchronized (owner) {
+      return keyFilter.isWanted();
+    }
   }
 
   /** Waits for the result of the first query. An answer may have only that of another. */
@@ -145,18 +163,18 @@ public final class PartitionReader {
   }
 
   private boolean isFilteredOut(byte[] key) {
-    var prefix = prefixFilter.isWhole() ? Prefix.escaped(key) : null;
-    return (prefix != null && prefix.isClosed() && isFilteredOut(prefix))
-        || (keyFilter.isWhole() && keyFilter.excludes(new Prefix(key, key.length), dead()));
+    var prefix = prefixFilter.isWhole() ? rules.prefix(key) : null;
+    return (prefix != null && !rules.isSingle(prefix) && isFilteredOut(prefix))
+        || (keyFilter.isWhole() && keyFilter.excludes(new Prefix(key, key.length), dead(key)));
   }
 
   private boolean isFilteredOut(Range range) {
-    var prefix = prefixFilter.isWhole() ? overlay.declaredPrefix(range) : null;
+    var prefix = prefixFilter.isWhole() ? rules.declaredPrefix(range) : null;
     return prefix != null && isFilteredOut(prefix);
   }
 
   private boolean isFilteredOut(Prefix declared) {
-    boolean isAbsent = prefixFilter.excludes(declared, dead());
+    boolean isAbsent = prefixFilter.excludes(rules.withoutTag(declared), dead(declared.key));
     // Once it is written it passes the filter. The overlay then knows a key, but not all of a
     // prefix.
     if (isAbsent && owner.mayCacheMore()) {
@@ -170,15 +188,15 @@ public final class PartitionReader {
    * the lock.
    */
   public Slice knownRows(Range range, boolean reverse, int limit, long limitBytes) {
-    var slice = cache.read(range, reverse, limit, limitBytes, dead());
+    var slice = cache.read(range, reverse, limit, limitBytes, dead(range));
     return slice == null && isFilteredOut(range)
         ? new Slice(range, reverse, new ArrayList<>())
         : slice;
   }
 
   public RowIterator range(Range range, boolean reverse) {
-    var prefix = overlay.prefix(range.start());
-    return range(range, reverse, overlay.isSingle(prefix) ? null : prefix);
+    var prefix = rules.prefix(range.start());
+    return range(range, reverse, rules.isSingle(prefix) ? null : prefix);
   }
 
   /** {@code prefix} may be null. */
@@ -188,7 +206,7 @@ public final class PartitionReader {
     }
     boolean isWithin =
         prefix != null
-            && (overlay.isSingle(prefix) ? prefix.coversScan(range) : prefix.contains(range));
+            && (rules.isSingle(prefix) ? prefix.coversScan(range) : prefix.contains(range));
     return new ScanCursor(this, range, reverse, isWithin ? prefix : null);
   }
 
@@ -279,15 +297,27 @@ public final class PartitionReader {
     return cursors.isEmpty() ? 0 : cursors.stream().mapToLong(ScanCursor::preservedBytes).sum();
   }
 
-  /** Rows written up to this stream time have expired for every open cursor too. Needs the lock. */
-  public long dead() {
-    long dead = overlay.expired();
+  /**
+   * If the row of {@code key} was written up to this stream time, it has expired for every open
+   * cursor too. Needs the lock.
+   */
+  public long dead(byte[] key) {
+    return rules.expired(key, earliestTime());
+  }
+
+  /** The same for the rows in {@code range}. */
+  public long dead(Range range) {
+    return rules.expired(range, earliestTime());
+  }
+
+  private long earliestTime() {
+    long time = overlay.time;
     if (!cursors.isEmpty()) {
       for (var cursor : cursors) {
-        dead = Math.min(dead, cursor.expired);
+        time = Math.min(time, cursor.time);
       }
     }
-    return dead;
+    return time;
   }
 
   public long prefetchRoom() {
@@ -306,17 +336,22 @@ public final class PartitionReader {
     prefetchedBytes += weight * (Math.max(1, bytes / keys) - prefetchedBytes);
   }
 
-  /** Each of {@code starts} is a key, or if they {@code areShared}, a prefix. */
-  public void prefetch(List<byte[]> starts, boolean areShared) {
+  /** The key, and the rows that follow it within its prefix. */
+  public Wanted wantedFrom(byte[] key) {
+    var prefix = rules.prefix(key);
+    return new Wanted(key, prefix, rules.isSingle(prefix));
+  }
+
+  public void prefetch(List<Wanted> starts) {
     int most = keysPerRequest();
     int cached = 0;
     for (int next = 0, piece = Math.min(FIRST_PREFETCH_KEYS, most); next < starts.size(); ) {
       var prefetch = new Prefetch(this);
       synchronized (owner) {
         for (; next < starts.size() && prefetch.prefixes.size() < piece; next++) {
-          var start = starts.get(next);
-          var prefix = areShared ? new Prefix(start, start.length) : overlay.prefix(start);
-          boolean isKey = !areShared && overlay.isSingle(prefix);
+          var start = starts.get(next).start();
+          var prefix = starts.get(next).prefix();
+          boolean isKey = starts.get(next).isKey();
           var coming = isKey ? comingKeys : comingPrefixes;
           boolean isNew = RecordPacker.fits(start) && !coming.containsKey(prefix);
           if (isNew && (isKey ? addKey(prefetch, start) : addPrefix(prefetch, start, prefix))) {
@@ -359,10 +394,10 @@ public final class PartitionReader {
 
   /** Waits for the prefetch that has {@code key}, if it is one of {@code these}. */
   public void awaitPrefetch(byte[] key, Set<Prefetch> these) {
-    var prefix = overlay.prefix(key);
+    var prefix = rules.prefix(key);
     Prefetch prefetch;
     synchronized (owner) {
-      prefetch = (overlay.isSingle(prefix) ? comingKeys : comingPrefixes).get(prefix);
+      prefetch = (rules.isSingle(prefix) ? comingKeys : comingPrefixes).get(prefix);
     }
     if (prefetch != null && these.contains(prefetch)) {
       await(prefetch);
@@ -407,7 +442,7 @@ public final class PartitionReader {
   /** Where a prefetch of {@code prefix} ends. Null if no key is beyond it. */
   byte[] prefetchEnd(Prefix prefix) {
     // The spans of a declared prefix have no other keys.
-    return overlay.isSingle(prefix) ? prefix.scanEnd() : prefix.end();
+    return rules.isSingle(prefix) ? prefix.scanEnd() : prefix.end();
   }
 
   /** A prefetch is tried once. If it fails, the reads ask for themselves. */

@@ -19,6 +19,7 @@ import dev.tidemark.client.transport.QueryList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Gets and ranges of one partition, answered without a waiting thread. Each round takes what memory
@@ -93,9 +94,9 @@ public final class Queries {
       return unread == null ? 0 : Math.min(limit - rows.size(), MAX_PAGE_ROWS);
     }
 
-    private void take(Slice slice, long expired) {
+    private void take(Slice slice, Predicate<Row> isLive) {
       var taken = slice.rows().size() > wantedRows() ? slice.first(wantedRows()) : slice;
-      taken.rows().stream().filter(row -> row.isLive(expired)).forEach(rows::add);
+      taken.rows().stream().filter(isLive).forEach(rows::add);
       unread = unread.rest(taken.range(), reverse);
     }
   }
@@ -108,8 +109,8 @@ public final class Queries {
   private final List<Get> gets = new ArrayList<>();
   private final List<Scan> scans = new ArrayList<>();
 
-  /** Rows written up to this stream time were gone when it was sent. */
-  private long expired;
+  /** Stream time when it was sent. */
+  private long time;
 
   /** If it {@code isBulk}, the keys will not be read again, and are not cached. */
   public Queries(PartitionReader reader, boolean isBulk, HeapAllowance allowance) {
@@ -159,7 +160,11 @@ public final class Queries {
 
   private void begin() {
     owner.check();
-    expired = owner.overlay.expired();
+    time = owner.overlay.time;
+  }
+
+  private boolean isLive(Row row) {
+    return owner.rules.isLive(row, time);
   }
 
   private boolean takeKnown() {
@@ -217,7 +222,7 @@ public final class Queries {
   }
 
   private void finish(Get get, Row row) {
-    get.row = row.isLive(expired) ? row : Row.ABSENT;
+    get.row = isLive(row) ? row : Row.ABSENT;
   }
 
   /** Returns whether it needs no node. */
@@ -228,7 +233,7 @@ public final class Queries {
         return false;
       } else if (allowance.admit(slice.sizeBytes(), scan.isOwed())) {
         owner.counters.hits.increment();
-        scan.take(slice, expired);
+        scan.take(slice, this::isLive);
       }
     }
     return true;
@@ -266,11 +271,11 @@ public final class Queries {
         }
       } else {
         var scan = scans.get(result.query() - gets.size());
-        var prefix = owner.overlay.declaredPrefix(scan.unread);
+        var prefix = owner.rules.declaredPrefix(scan.unread);
         var asked = new CacheFill.Scan(scan.unread, scan.reverse, scan.wantedRows(), prefix, false);
         var page = fill.layOver(asked, result);
         if (allowance.admit(page.sizeBytes(), scan.isOwed())) {
-          scan.take(fill.learn(asked, result, page), expired);
+          scan.take(fill.learn(asked, result, page), this::isLive);
         }
       }
     }

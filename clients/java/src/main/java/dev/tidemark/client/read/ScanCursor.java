@@ -33,8 +33,8 @@ final class ScanCursor implements RowIterator {
   /** The prefix that has all of the range, or null. */
   private final Prefix prefix;
 
-  /** Rows written up to this stream time were gone when it was opened. */
-  final long expired;
+  /** Stream time when it was opened. */
+  final long time;
 
   /** The old rows of keys in {@link #unread} that were written since the cursor was opened. */
   private final TreeMap<byte[], Row> before = new TreeMap<>(Range::compare);
@@ -74,7 +74,7 @@ final class ScanCursor implements RowIterator {
     unsampled = range;
     pageRows = prefix == null ? FIRST_SCAN_ROWS : reader.depth.plan().firstPageRows(reverse);
     synchronized (owner) {
-      expired = owner.overlay.expired();
+      time = owner.overlay.time;
     }
     readPage();
     if (unread != null) {
@@ -220,7 +220,7 @@ final class ScanCursor implements RowIterator {
     if (ahead == null && unread != null && fetchedPages >= PAGES_BEFORE_READ_AHEAD) {
       ahead = new PageAhead(reader, unread, reverse);
     }
-    rows.removeIf(row -> !row.isLive(expired));
+    rows.removeIf(row -> !owner.rules.isLive(row, time));
     rowsOfPage = rows;
     page = rows.listIterator();
   }

@@ -262,6 +262,7 @@ public final class SegmentSender {
     append.setExpectsMarker(segment.markerFollows()).setExpectsNoMarker(!segment.markerFollows());
     append.setRecords(records).setChecksum(RecordPacker.checksum(records));
     backlog(segment.end()).ifPresent(append::setBacklog);
+    append.addAllMembers(owner.rules.members());
     if (last && segment.snapshot() != null) {
       append.setSnapshot(segment.snapshot().id());
       append.setPreviousSnapshot(segment.snapshot().previous());

@@ -2,6 +2,7 @@ package dev.tidemark.client.state;
 
 import dev.tidemark.client.Clock;
 import dev.tidemark.client.Failure;
+import dev.tidemark.client.KeyRules;
 import dev.tidemark.client.MemoryBudget;
 import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Range;
@@ -34,6 +35,7 @@ public final class PartitionState implements MemoryBudget.User {
   public final Wire.Partition id;
   public final long epoch;
   public final long incarnation;
+  public final KeyRules rules;
   public final Tail tail;
   private volatile long wantedSnapshot;
   public final Overlay overlay;
@@ -76,9 +78,9 @@ public final class PartitionState implements MemoryBudget.User {
     this.counters = counters;
     epoch = opened.getEpoch();
     incarnation = opened.getIncarnation();
-    overlay =
-        new Overlay(opened.getSettings(), opened.getStreamTimeMs(), pool, spiller.file, this::lost);
-    cache = new KnownRanges(opened.getSettings(), counters, pool);
+    rules = new KeyRules(opened.getSettings());
+    overlay = new Overlay(rules, opened.getStreamTimeMs(), pool, spiller.file, this::lost);
+    cache = new KnownRanges(rules, counters, pool);
     keyFilter = new KeyFilter(false, overlay, memory, pool);
     prefixFilter = new KeyFilter(true, overlay, memory, pool);
     boolean wasEmptied = opened.getSettings().getWithoutLog() && opened.getOpenedAtSnapshot() == 0;

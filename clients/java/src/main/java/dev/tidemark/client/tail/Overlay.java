@@ -4,11 +4,10 @@ import static dev.tidemark.client.Constants.MAX_PAGE_BYTES;
 import static dev.tidemark.client.tail.Constants.MAX_SORTED_WRITES;
 import static dev.tidemark.client.tail.Constants.MAX_WALKED_WRITES;
 
-import dev.tidemark.client.Prefix;
+import dev.tidemark.client.KeyRules;
 import dev.tidemark.client.Range;
 import dev.tidemark.client.Row;
 import dev.tidemark.client.Slice;
-import dev.tidemark.client.Wire;
 import dev.tidemark.client.pages.PagePool;
 import dev.tidemark.client.pages.SpillFile;
 import dev.tidemark.client.pages.SpillableBytes;
@@ -52,8 +51,7 @@ public final class Overlay {
     }
   }
 
-  private final boolean escaped;
-  public final long retentionMs;
+  private final KeyRules rules;
 
   /** Hashed by prefix. */
   private final WriteLog log;
@@ -76,15 +74,14 @@ public final class Overlay {
 
   /** {@code onLoss} gives what any call throws if the {@code file} has lost its writes. */
   public Overlay(
-      Wire.Settings settings,
+      KeyRules rules,
       long time,
       PagePool pool,
       SpillFile file,
       Function<IOException, RuntimeException> onLoss) {
     log = new WriteLog(pool, () -> new SpillableBytes(pool, file, onLoss));
     ordered = new WriteOrder(log);
-    escaped = settings.getEscapedPrefix();
-    retentionMs = settings.getRetentionMs();
+    this.rules = rules;
     this.time = time;
   }
 
@@ -136,25 +133,9 @@ public final class Overlay {
     logged.forEach(log::hold);
   }
 
-  public Prefix prefix(byte[] key) {
-    return escaped ? Prefix.escaped(key) : new Prefix(key, key.length);
-  }
-
-  /** Whether {@code prefix} is a whole key. */
-  public boolean isSingle(Prefix prefix) {
-    return !escaped || !prefix.isClosed();
-  }
-
-  /** The declared prefix that has all of {@code range}, or null. */
-  public Prefix declaredPrefix(Range range) {
-    var prefix = escaped ? Prefix.escaped(range.start()) : null;
-    return prefix != null && prefix.isClosed() && prefix.contains(range) ? prefix : null;
-  }
-
-  /** Rows written up to this stream time are gone. */
+  /** Rows written up to this stream time are gone, whatever their keys. */
   public long expired() {
-    // The retention is unsigned, so a negative one is longer than any stream time.
-    return retentionMs <= 0 ? -1 : time - retentionMs;
+    return rules.expired(time);
   }
 
   /** Null if {@code key} has not been written above the floor. */
@@ -164,7 +145,7 @@ public final class Overlay {
   }
 
   private long newestWrite(byte[] key) {
-    int hash = prefix(key).hashCode();
+    int hash = rules.prefix(key).hashCode();
     var order = busyPrefixes.isEmpty() ? null : busyPrefixes.get(hash);
     long unsorted = order == null ? 0 : order.end;
     int walked = 0;
@@ -196,7 +177,7 @@ public final class Overlay {
   public Row put(byte[] key, byte[] value, long timestamp) {
     time = Math.max(time, timestamp);
     var row = new Row(key, value, time);
-    log.add(row, prefix(key).hashCode(), timestamp);
+    log.add(row, rules.prefix(key).hashCode(), timestamp);
     return row;
   }
 
@@ -296,7 +277,7 @@ public final class Overlay {
    * It has all the writes in {@code range}, and may have others. It may be null if there are none.
    */
   private WriteOrder orderOf(Range range) {
-    var prefix = declaredPrefix(range);
+    var prefix = rules.declaredPrefix(range);
     if (prefix != null) {
       return orderOf(prefix.hashCode());
     }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.tidemark.client.KeyRules;
 import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Prefix;
 import dev.tidemark.client.Range;
@@ -36,7 +37,8 @@ class CacheModelTest {
 
   private void open(int memoryBytes) {
     var settings = Wire.Settings.newBuilder().setEscapedPrefix(true).build();
-    cache = new KnownRanges(settings, new PartitionCounters(), new PagePool(memoryBytes));
+    cache =
+        new KnownRanges(new KeyRules(settings), new PartitionCounters(), new PagePool(memoryBytes));
   }
 
   /** The small budget has the smallest pages, and most of them are on the heap. */

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DaemonThreads;
+import dev.tidemark.client.KeyRules;
 import dev.tidemark.client.Range;
 import dev.tidemark.client.Slice;
 import dev.tidemark.client.Wire;
@@ -57,7 +58,9 @@ class OverlayTest {
     var random = new Random(seed);
     var settings = Wire.Settings.newBuilder().setEscapedPrefix(true).build();
     var file = new SpillFile(folder, 0, BACKGROUND);
-    var overlay = new Overlay(settings, 0, new PagePool(1 << 16), file, UncheckedIOException::new);
+    var overlay =
+        new Overlay(
+            new KeyRules(settings), 0, new PagePool(1 << 16), file, UncheckedIOException::new);
     Piece piece = null;
     long mostFileBytes = 0;
     var model = new TreeMap<byte[], Long>(Range::compare);

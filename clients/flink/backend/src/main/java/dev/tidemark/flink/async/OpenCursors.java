@@ -2,12 +2,18 @@ package dev.tidemark.flink.async;
 
 import dev.tidemark.client.Row;
 import dev.tidemark.client.RowIterator;
+import dev.tidemark.flink.cache.CacheKey;
+import dev.tidemark.flink.rows.LargeValues;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.ConcurrentModificationException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * The cursors behind one record's map iterators. Each keeps the old rows of the keys that are
@@ -19,11 +25,19 @@ final class OpenCursors {
 
   private final List<Cursor> open = new ArrayList<>();
 
-  /** The result closes itself at its end. */
-  RowIterator add(RowIterator rows) {
-    var cursor = new Cursor(rows);
+  /** The result closes itself at its end. {@code whole} reads the pieces of a large value. */
+  RowIterator add(RowIterator rows, UnaryOperator<Row> whole) {
+    var cursor = new Cursor(rows, whole);
     open.add(cursor);
     return cursor;
+  }
+
+  /** Call it before a write that may replace a large value, whose pieces no cursor covers. */
+  void preserveIfLarge(byte[] key, Supplier<Row> present) {
+    var row = open.isEmpty() ? Row.ABSENT : present.get();
+    if (LargeValues.piecesFor(key, row.value) > 0) {
+      open.forEach(cursor -> cursor.large.putIfAbsent(new CacheKey(key), row));
+    }
   }
 
   /** Call it after each write. Gives up the cursors that keep most, before the heap is gone. */
@@ -40,12 +54,16 @@ final class OpenCursors {
   }
 
   private final class Cursor implements RowIterator {
+    private final UnaryOperator<Row> whole;
+    private final Map<CacheKey, Row> large = new HashMap<>();
+
     /** Null once it is closed. */
     private RowIterator rows;
 
     private boolean hasEnded;
 
-    Cursor(RowIterator rows) {
+    Cursor(RowIterator rows, UnaryOperator<Row> whole) {
+      this.whole = whole;
       this.rows = rows;
     }
 
@@ -67,12 +85,17 @@ final class OpenCursors {
       if (!hasNext()) {
         throw new NoSuchElementException();
       }
-      return rows.next();
+      var row = rows.next();
+      if (LargeValues.piecesOf(row.value) == 0) {
+        return row;
+      }
+      var preserved = large.remove(new CacheKey(row.key));
+      return preserved != null ? preserved : whole.apply(row);
     }
 
     @Override
     public long preservedBytes() {
-      return rows.preservedBytes();
+      return rows.preservedBytes() + large.values().stream().mapToLong(Row::sizeBytes).sum();
     }
 
     @Override
@@ -80,6 +103,7 @@ final class OpenCursors {
       if (open.remove(this)) {
         rows.close();
         rows = null;
+        large.clear();
       }
     }
   }

@@ -8,7 +8,9 @@ import dev.tidemark.flink.cache.CacheKey;
 import dev.tidemark.flink.cache.CachedRows;
 import dev.tidemark.flink.rows.Codec;
 import dev.tidemark.flink.rows.Elements;
+import dev.tidemark.flink.rows.LargeValues;
 import dev.tidemark.flink.rows.LongMapKeys;
+import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.table.Catalog;
 import dev.tidemark.flink.table.StateTable;
@@ -173,18 +175,48 @@ final class RowOperations {
     }
 
     private Step getValue(Function<byte[], Object> result) {
-      return Step.get(() -> rows.value(prefix, false), rows::forUncachedRow, prefix.bytes, result);
+      return get(() -> rows.value(prefix, false), prefix.bytes, result);
     }
 
     private Step getEntry(Object mapKey, Function<byte[], Object> result) {
       var key = LongMapKeys.storedKey(rowKey(mapKey));
-      return Step.get(() -> rows.entry(prefix, key, false), rows::forUncachedRow, key, result);
+      return get(() -> rows.entry(prefix, key, false), key, result);
+    }
+
+    private Step get(Supplier<Row> known, byte[] key, Function<byte[], Object> result) {
+      return Step.get(
+          known,
+          rows::forUncachedRow,
+          key,
+          stored ->
+              LargeValues.piecesOf(stored) == 0
+                  ? new Step.Done(result.apply(stored))
+                  : join(
+                      Row.of(key, stored),
+                      Range.prefix(RowKeys.piecesPrefix(key)),
+                      new ArrayList<>(),
+                      result));
+    }
+
+    /** Adds the {@code unread} pieces of a large value to those that it has. */
+    private Step join(Row head, Range unread, List<Row> pieces, Function<byte[], Object> result) {
+      return Step.page(
+          rows.forUncachedRow()::readKnown,
+          rows::forUncachedRow,
+          unread,
+          LargeValues.piecesOf(head.value) + 1,
+          page -> {
+            pieces.addAll(page.rows());
+            return page.rest() == null
+                ? new Step.Done(result.apply(rows.join(head, pieces.iterator()).value))
+                : join(head, page.rest(), pieces, result);
+          });
     }
 
     /** In this API, writing null removes a value or a map's entry. */
     private Runnable put(byte[] key, Object value) {
       var bytes = value == null ? null : encode(value);
-      table.checkSize(key, bytes);
+      table.checkSize(key);
       return () -> write(key, bytes);
     }
 
@@ -193,7 +225,13 @@ final class RowOperations {
       switch (table.shape) {
         case VALUE -> table.putValue(keyGroup, prefix, value);
         case LIST -> table.writeThrough(keyGroup, key, value);
-        default -> table.putEntry(keyGroup, prefix, key, value);
+        default -> {
+          if (rows.mayHavePieces(key)) {
+            var stored = LongMapKeys.storedKey(key);
+            record.cursors.preserveIfLarge(stored, () -> rows.entry(prefix, stored, true));
+          }
+          table.putEntry(keyGroup, prefix, key, value);
+        }
       }
       record.cursors.limitPreservedRows();
     }
@@ -224,12 +262,17 @@ final class RowOperations {
     }
 
     private Step page(Range range, int limit, Function<ReadBatch.Page, Step> next) {
-      return Step.page(this::knownPage, () -> rows.flushed(prefix), range, limit, next);
+      return Step.page(
+          this::knownPage,
+          () -> rows.flushed(prefix),
+          range,
+          limit,
+          page -> next.apply(rows.whole(page, range)));
     }
 
     private ReadBatch.Page knownPage(Range range, int limit) {
       return table.shape == Shape.LIST
-          ? rows.elements(prefix, range, limit, false)
+          ? rows.chunks(prefix, range, limit, false)
           : rows.entries(prefix, range, limit, false);
     }
 
@@ -290,11 +333,9 @@ final class RowOperations {
       return () -> {
         var cached = rows.list(prefix, false);
         if (cached == null) {
-          return scan(row -> action.accept(row.value), next);
+          return scan(row -> Elements.ofChunk(row.value).forEach(action), next);
         }
-        for (int index = 0; index < cached.size(); index++) {
-          action.accept(cached.get(index));
-        }
+        cached.forEach(action);
         return next.get();
       };
     }
@@ -343,7 +384,7 @@ final class RowOperations {
       var rest =
           first.rest() == null
               ? RowIterator.of(List.of())
-              : record.cursors.add(rows.flushed(prefix).range(first.rest(), false));
+              : record.cursors.add(rows.flushed(prefix).range(first.rest(), false), rows::whole);
       var parts = new ArrayDeque<>(List.of(RowIterator.of(first.rows()), rest));
       return RowIterator.concat(parts::poll).filter(row -> isVisible(row.value));
     }

@@ -49,30 +49,25 @@ interface Step {
   }
 
   /**
-   * {@code result} gets the row's value, or null. A read that its batch had no room for starts
-   * anew.
+   * {@code next} gets the row's value as it is stored, or null. A read that its batch had no room
+   * for starts anew.
    *
    * @param known gives the row, or null if that needs a node
    * @param flushed gives the partition to ask then
    */
   static Step get(
-      Supplier<Row> known,
-      Supplier<Partition> flushed,
-      byte[] key,
-      Function<byte[], Object> result) {
+      Supplier<Row> known, Supplier<Partition> flushed, byte[] key, Function<byte[], Step> next) {
     return () -> {
       var row = known.get();
       if (row != null) {
-        return new Done(result.apply(row.value));
+        return next.apply(row.value);
       }
       var partition = flushed.get();
       return new Miss(
           reads -> {
             var value = reads.get(partition, key);
             return () ->
-                value.isAnswered()
-                    ? new Done(result.apply(value.get()))
-                    : get(known, flushed, key, result);
+                value.isAnswered() ? next.apply(value.get()) : get(known, flushed, key, next);
           });
     };
   }

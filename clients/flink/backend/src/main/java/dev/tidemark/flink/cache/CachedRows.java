@@ -4,10 +4,12 @@ import dev.tidemark.client.Partition;
 import dev.tidemark.client.Range;
 import dev.tidemark.client.ReadBatch;
 import dev.tidemark.client.Row;
+import dev.tidemark.client.Wanted;
 import dev.tidemark.flink.rows.Elements;
 import dev.tidemark.flink.rows.RowKeys;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
@@ -16,14 +18,14 @@ import java.util.function.Consumer;
 
 /**
  * One partition's rows, read and written through the cache. Any thread may call it. Arrays that go
- * in or out are shared, and must not be changed. Writes must have been checked for their size.
+ * in or out are shared, and must not be changed. Keys must have been checked for their size.
  *
  * <p>A read that must not wait gives null if it needs a node. Its caller then asks the partition.
  * That answer is not cached, since it may be out of date by the time it arrives.
  */
 public final class CachedRows {
   /** A list with more stored rows is not loaded into the cache. */
-  private static final int MAX_LOADED_ELEMENTS = 4096;
+  private static final int MAX_LOADED_CHUNKS = 4096;
 
   final RemoteRows remote;
   final Payoff payoff;
@@ -32,7 +34,7 @@ public final class CachedRows {
   private final Map<CacheKey, Slot> slots = new HashMap<>();
 
   public CachedRows(Partition partition, WriteBackCache cache, Consumer<Throwable> failSubtask) {
-    remote = new RemoteRows(partition, failSubtask);
+    remote = new RemoteRows(partition, cache.statesWithPieces, failSubtask);
     this.cache = cache;
     payoff = cache.payoff;
     hits = partition.counters().hits;
@@ -67,11 +69,13 @@ public final class CachedRows {
   }
 
   private Row fetch(byte[] key, boolean mayWait) {
-    return mayWait ? Row.of(key, remote.get(key)) : remote.partition.readKnown(key);
+    return mayWait ? remote.get(key) : remote.readKnown(key);
   }
 
   private ReadBatch.Page fetch(Range range, int limit, boolean mayWait) {
-    return mayWait ? remote.page(range, limit) : remote.partition.readKnown(range, limit);
+    return mayWait
+        ? remote.page(range, limit)
+        : remote.whole(remote.partition.readKnown(range, limit), range);
   }
 
   /**
@@ -94,10 +98,10 @@ public final class CachedRows {
   }
 
   /** A null value deletes. */
-  public void putValue(CacheKey key, byte[] value, long timestamp) {
+  public void putValue(CacheKey key, byte[] value, boolean hasTtl, long timestamp) {
     synchronized (cache) {
       var slot = slot(key, ValueSlot::new);
-      slot.write(value);
+      slot.write(value, hasTtl);
       cache.settleWritten(slot, timestamp);
     }
   }
@@ -199,7 +203,7 @@ public final class CachedRows {
 
   /**
    * A list's elements, which are valid until it is next written. Null also if it is too long to be
-   * loaded, and must be read by {@link #elements}.
+   * loaded, and must be read by {@link #chunks}.
    */
   public Elements list(CacheKey prefix, boolean mayWait) {
     synchronized (cache) {
@@ -222,7 +226,7 @@ public final class CachedRows {
   private ListSlot load(CacheKey prefix, boolean mayWait) {
     var list = slot(prefix, ListSlot::new);
     if (!list.isWhole()) {
-      var page = fetch(Range.prefix(prefix.bytes), MAX_LOADED_ELEMENTS, mayWait);
+      var page = fetch(Range.prefix(prefix.bytes), MAX_LOADED_CHUNKS, mayWait);
       if (page != null && page.rest() == null) {
         list.learn(page.rows());
       } else if (page != null) {
@@ -232,8 +236,8 @@ public final class CachedRows {
     return list;
   }
 
-  /** The first rows of a range within the list, up to {@code limit} or a page's bytes. */
-  public ReadBatch.Page elements(CacheKey prefix, Range range, int limit, boolean mayWait) {
+  /** The first chunks of a range within the list, up to {@code limit} or a page's bytes. */
+  public ReadBatch.Page chunks(CacheKey prefix, Range range, int limit, boolean mayWait) {
     synchronized (cache) {
       flushed(prefix);
       return fetch(range, limit, mayWait);
@@ -270,21 +274,13 @@ public final class CachedRows {
   public void writeThrough(byte[] key, byte[] value, long timestamp) {
     synchronized (cache) {
       forgetSlotOf(key);
-      remote.put(key, value, timestamp);
-    }
-  }
-
-  /** The same for an element at the end of a list. */
-  public void appendThrough(byte[] prefix, byte[] value, long timestamp) {
-    synchronized (cache) {
-      forgetSlotOf(prefix);
-      remote.put(RowKeys.withOffset(prefix, remote.nextOffset()), value, timestamp);
+      remote.put(key, value, null, timestamp);
     }
   }
 
   private void forgetSlotOf(byte[] key) {
     if (!slots.isEmpty()) {
-      var slot = slots.get(new CacheKey(Arrays.copyOf(key, RowKeys.suffixStart(key))));
+      var slot = slots.get(new CacheKey(RowKeys.prefixOf(key)));
       if (slot != null) {
         cache.forget(slot);
       }
@@ -294,6 +290,26 @@ public final class CachedRows {
   /** The partition, to ask for a row that {@link #value} or {@link #entry} has just lacked. */
   public Partition forUncachedRow() {
     return remote.partition;
+  }
+
+  /** Whether the state of this key has had a value in pieces. */
+  public boolean mayHavePieces(byte[] key) {
+    return remote.mayHavePieces(key);
+  }
+
+  /** A row that the partition has given, with its pieces. It may wait, and the row may expire. */
+  public Row whole(Row stored) {
+    return remote.whole(stored);
+  }
+
+  /** The same for a page of {@code range}, which it may shorten. */
+  public ReadBatch.Page whole(ReadBatch.Page stored, Range range) {
+    return remote.whole(stored, range);
+  }
+
+  /** The same for a row whose pieces have been read. */
+  public Row join(Row head, Iterator<Row> pieces) {
+    return remote.join(head, pieces);
   }
 
   /** The partition, once it has all writes to this value, list or map. */
@@ -314,13 +330,17 @@ public final class CachedRows {
   }
 
   /** Starts to fetch those of these values, lists and maps that the cache cannot answer. */
-  public void prefetch(List<CacheKey> prefixes) {
-    List<byte[]> lacking;
+  public void prefetch(List<CacheKey> prefixes, boolean areValues) {
+    List<Wanted> lacking;
     synchronized (cache) {
-      lacking = prefixes.stream().filter(it -> !isWhole(it)).map(it -> it.bytes).toList();
+      lacking =
+          prefixes.stream()
+              .filter(it -> !isWhole(it))
+              .map(it -> areValues ? Wanted.key(it.bytes) : Wanted.prefix(it.bytes))
+              .toList();
     }
     if (!lacking.isEmpty()) {
-      remote.partition.prefetch(lacking);
+      remote.partition.prefetchAll(lacking);
     }
   }
 

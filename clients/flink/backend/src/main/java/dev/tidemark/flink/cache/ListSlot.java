@@ -3,20 +3,24 @@ package dev.tidemark.flink.cache;
 import dev.tidemark.client.Row;
 import dev.tidemark.flink.rows.Elements;
 import dev.tidemark.flink.rows.RowKeys;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
  * A list, or else the elements that have been added to it since its last flush.
  *
- * <p>A new element takes its number from the partition's offset only when it is flushed. A list is
- * flushed in order, so its numbers rise, and an element that is never flushed uses none.
+ * <p>A new chunk takes its number from the partition's offset only when it is flushed. A list is
+ * flushed in order, so its numbers rise.
  */
 final class ListSlot extends Slot {
-  private static final long[] NO_OFFSETS = {};
+  /** The fields, and the list of chunks while it is empty. */
+  private static final int OVERHEAD_BYTES = 56;
 
-  /** The fields, and the header of {@link #offsets}. */
-  private static final int OVERHEAD_BYTES = 32;
+  /** A {@link Chunk}, and its place in that list. */
+  private static final int CHUNK_HEAP_BYTES = 32;
+
+  /** A row that the partition has, with so many elements. */
+  private record Chunk(long offset, int size) {}
 
   Elements elements = new Elements();
 
@@ -25,15 +29,13 @@ final class ListSlot extends Slot {
 
   private boolean isWhole;
 
-  /** The numbers of the {@link #storedRows} that the partition has. None unless it is whole. */
-  private long[] offsets = NO_OFFSETS;
+  /** All that the partition has. None unless it is whole. */
+  private List<Chunk> chunks = List.of();
 
-  private int storedRows;
+  /** How many elements they have. */
+  private int storedElements;
 
-  /** So many of the first stored rows are to be deleted. */
-  private int droppedRows;
-
-  /** So many of the first elements are in the stored rows that follow those. */
+  /** So many of the first elements are the last of those. The others that are stored must go. */
   private int cleanElements;
 
   ListSlot(CachedRows home, CacheKey prefix) {
@@ -44,73 +46,111 @@ final class ListSlot extends Slot {
   void learn(List<Row> stored) {
     var added = elements;
     elements = new Elements();
-    offsets = new long[stored.size()];
+    chunks = new ArrayList<>(stored.size());
     for (var row : stored) {
-      offsets[elements.size()] = RowKeys.offset(row.key);
-      elements.add(row.value);
+      var part = Elements.ofChunk(row.value);
+      chunks.add(new Chunk(RowKeys.offset(row.key), part.size()));
+      elements.addAll(part);
     }
+    storedElements = cleanElements = elements.size();
     elements.addAll(added);
-    storedRows = cleanElements = stored.size();
     isWhole = true;
   }
 
   /**
    * It must be whole. Jobs mostly replace a list to drop its oldest elements and add new ones, and
-   * the rows between those stay as they are.
+   * the chunks between those stay as they are.
    */
   void replace(Elements next) {
-    int shift = cleanElements == 0 ? 0 : Math.min(elements.shiftTo(next), cleanElements);
-    elements = next;
-    droppedRows += shift;
-    cleanElements -= shift;
-    if (cleanElements <= droppedRows) {
-      // Overwriting all rows now takes no more writes.
-      droppedRows = cleanElements = 0;
+    if (cleanElements > 0) {
+      cleanElements -= Math.min(elements.shiftTo(next), cleanElements);
     }
+    elements = next;
   }
 
   @Override
   long contentBytes() {
-    return OVERHEAD_BYTES + elements.heapBytes() + (long) Long.BYTES * offsets.length;
+    return OVERHEAD_BYTES + elements.heapBytes() + (long) CHUNK_HEAP_BYTES * chunks.size();
   }
 
   @Override
   long flushCost() {
-    long rows = Math.max(droppedRows + elements.size(), storedRows) - cleanElements;
-    long valueBytes = elements.start(elements.size()) - elements.start(cleanElements);
-    return rows * (ROW_COST + bytes.length) + valueBytes;
+    long newBytes = elements.chunkBytes(cleanElements, elements.size());
+    int droppedElements = storedElements - cleanElements;
+    long rows =
+        Math.min(droppedElements, chunks.size())
+            + (newBytes + Elements.CHUNK_BYTES - 1) / Elements.CHUNK_BYTES;
+    return rows * (ROW_COST + bytes.length) + newBytes;
   }
 
-  /** Changed elements overwrite the rows that they replace, which saves the deletes. */
   @Override
   void flush(RemoteRows remote) {
-    deleteDroppedRows(remote);
-    int size = elements.size();
-    if (offsets.length < size) {
-      offsets = Arrays.copyOf(offsets, Math.max(size, offsets.length * 3 / 2));
+    if (cleanElements < storedElements) {
+      rewrite(remote);
+    } else {
+      chunks = chunks.isEmpty() ? new ArrayList<>(1) : chunks;
+      write(remote, cleanElements, List.of());
     }
-    for (int at = cleanElements; at < Math.max(size, storedRows); at++) {
-      if (at >= storedRows) {
-        offsets[at] = remote.nextOffset();
-      }
-      var value = at < size ? elements.get(at) : null;
-      remote.put(RowKeys.withOffset(bytes, offsets[at]), value, timestamp);
-    }
-    storedRows = cleanElements = size;
+    storedElements = cleanElements = elements.size();
     if (!isWhole) {
       dropElements();
     }
   }
 
-  private void deleteDroppedRows(RemoteRows remote) {
-    if (droppedRows > 0) {
-      for (int at = 0; at < droppedRows; at++) {
-        remote.put(RowKeys.withOffset(bytes, offsets[at]), null, timestamp);
-      }
-      storedRows -= droppedRows;
-      System.arraycopy(offsets, droppedRows, offsets, 0, storedRows);
-      droppedRows = 0;
+  /** Keeps the chunks that are clean, but for small ones at the end, which it joins. */
+  private void rewrite(RemoteRows remote) {
+    var old = chunks;
+    int first = old.size();
+    int keptFrom = cleanElements;
+    while (first > 0 && old.get(first - 1).size <= keptFrom) {
+      keptFrom -= old.get(--first).size;
     }
+    int end = old.size();
+    int keptTo = cleanElements;
+    while (end > first && fitOneChunk(keptTo - old.get(end - 1).size)) {
+      keptTo -= old.get(--end).size;
+    }
+    chunks = new ArrayList<>();
+    if (end == first) {
+      write(remote, 0, old);
+      return;
+    }
+    int dropped = keptFrom == 0 ? first : first - 1;
+    delete(remote, old.subList(0, dropped));
+    if (keptFrom > 0) {
+      writeChunk(remote, old.get(dropped), 0, keptFrom);
+    }
+    chunks.addAll(old.subList(first, end));
+    write(remote, keptTo, old.subList(end, old.size()));
+  }
+
+  /** Whether the elements from there on do. */
+  private boolean fitOneChunk(int from) {
+    return elements.chunkBytes(from, elements.size()) <= Elements.CHUNK_BYTES;
+  }
+
+  /**
+   * Writes the elements from {@code from} on over the {@code outdated} chunks, or deletes those.
+   */
+  private void write(RemoteRows remote, int from, List<Chunk> outdated) {
+    int reused = 0;
+    for (int to; from < elements.size(); from = to) {
+      to = elements.chunkEnd(from);
+      writeChunk(remote, reused < outdated.size() ? outdated.get(reused++) : null, from, to);
+    }
+    delete(remote, outdated.subList(reused, outdated.size()));
+  }
+
+  /** {@code replaced} is null for a new row. */
+  private void writeChunk(RemoteRows remote, Chunk replaced, int from, int to) {
+    long offset = replaced == null ? remote.nextOffset() : replaced.offset;
+    var pieces = replaced == null ? StoredPieces.NONE : null;
+    remote.put(RowKeys.withOffset(bytes, offset), elements.chunk(from, to), pieces, timestamp);
+    chunks.add(new Chunk(offset, to - from));
+  }
+
+  private void delete(RemoteRows remote, List<Chunk> dropped) {
+    dropped.forEach(it -> remote.put(RowKeys.withOffset(bytes, it.offset), null, null, timestamp));
   }
 
   @Override
@@ -121,8 +161,8 @@ final class ListSlot extends Slot {
 
   private void dropElements() {
     elements = new Elements();
-    offsets = NO_OFFSETS;
-    storedRows = cleanElements = 0;
+    chunks = List.of();
+    storedElements = cleanElements = 0;
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Some or all of the rows of a map, or of a key group's timers. */
 final class MapSlot extends Slot {
@@ -245,10 +246,15 @@ final class MapSlot extends Slot {
   }
 
   @Override
+  Stream<byte[]> blindWrites() {
+    return dirty.stream().filter(it -> it.mayBeStored).map(it -> it.bytes);
+  }
+
+  @Override
   void flush(RemoteRows remote) {
     dirty.sort(null);
     for (var entry : dirty) {
-      remote.put(entry.bytes, entry.value, timestamp);
+      remote.put(entry.bytes, entry.value, entry.mayBeStored ? null : StoredPieces.NONE, timestamp);
       entry.dirtyAt = CLEAN;
       entry.mayBeStored = true;
       if (entry.value == null) {

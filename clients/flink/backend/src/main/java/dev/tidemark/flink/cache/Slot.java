@@ -1,5 +1,7 @@
 package dev.tidemark.flink.cache;
 
+import java.util.stream.Stream;
+
 /** What the cache has of one state's rows for one key and namespace. It is evicted as a whole. */
 abstract class Slot extends CacheKey {
   /** The slot itself, its node in a hash table, and its places in that and in the clock. */
@@ -63,6 +65,11 @@ abstract class Slot extends CacheKey {
 
   /** The bytes that {@link #flush} would write, and {@link #ROW_COST} a row. 0 if it is clean. */
   abstract long flushCost();
+
+  /** The keys that {@link #flush} would write without knowing whether they have pieces. */
+  Stream<byte[]> blindWrites() {
+    return Stream.empty();
+  }
 
   /** Writes its dirty rows, in the order of their keys. */
   abstract void flush(RemoteRows remote);

@@ -1,5 +1,8 @@
 package dev.tidemark.flink.cache;
 
+import dev.tidemark.flink.rows.LargeValues;
+import java.util.stream.Stream;
+
 /** The one row of a value, reducing or aggregating state. */
 final class ValueSlot extends Slot {
   /** Null if there is no row, or if that is not known. */
@@ -11,6 +14,9 @@ final class ValueSlot extends Slot {
   /** False if the partition is known to have no row. A delete then need not reach it. */
   private boolean mayBeStored = true;
 
+  /** Null if the partition has not been asked. */
+  private StoredPieces pieces;
+
   ValueSlot(CachedRows home, CacheKey key) {
     super(home, key);
   }
@@ -19,9 +25,18 @@ final class ValueSlot extends Slot {
     value = stored;
     isKnown = true;
     mayBeStored = stored != null;
+    pieces = StoredPieces.of(bytes, stored);
   }
 
-  void write(byte[] next) {
+  /** With a TTL all of a large value's pieces are written again, or some would expire early. */
+  void write(byte[] next, boolean hasTtl) {
+    if (pieces != null && pieces.count() > 0) {
+      if (hasTtl || next == null) {
+        pieces.current().clear();
+      } else {
+        LargeValues.clearChanged(pieces.current(), value, next);
+      }
+    }
     value = next;
     isKnown = true;
     isDirty = next != null || mayBeStored;
@@ -38,8 +53,14 @@ final class ValueSlot extends Slot {
   }
 
   @Override
+  Stream<byte[]> blindWrites() {
+    return pieces == null ? Stream.of(bytes) : Stream.empty();
+  }
+
+  @Override
   void flush(RemoteRows remote) {
-    remote.put(bytes, value, timestamp);
+    remote.put(bytes, value, pieces, timestamp);
+    pieces = StoredPieces.of(bytes, value);
     isDirty = false;
     mayBeStored = value != null;
   }
@@ -47,6 +68,7 @@ final class ValueSlot extends Slot {
   @Override
   void forget() {
     value = null;
+    pieces = null;
     isKnown = false;
     mayBeStored = true;
   }

@@ -6,7 +6,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Decides which of a subtask's slots stay in memory, and when the dirty ones are flushed to their
@@ -37,6 +40,9 @@ public final class WriteBackCache implements AutoCloseable {
           one.timestamp == other.timestamp
               ? one.compareTo(other)
               : Long.compare(one.timestamp, other.timestamp);
+
+  /** The ids of the states that have had a value in pieces. Checkpoints keep them. */
+  public final Set<Integer> statesWithPieces = ConcurrentHashMap.newKeySet();
 
   final Payoff payoff = new Payoff();
   private final HeapQuota quota;
@@ -161,7 +167,14 @@ public final class WriteBackCache implements AutoCloseable {
   }
 
   private void flush(List<Slot> slots) {
-    slots.stream().filter(it -> it.countedCost > 0).sorted(FLUSH_ORDER).forEachOrdered(this::flush);
+    var batch = slots.stream().filter(it -> it.countedCost > 0).sorted(FLUSH_ORDER).toList();
+    if (!statesWithPieces.isEmpty()) {
+      batch.stream()
+          .filter(it -> it.home.mayHavePieces(it.bytes))
+          .collect(Collectors.groupingBy(it -> it.home.remote))
+          .forEach((remote, own) -> remote.prefetch(own.stream().flatMap(Slot::blindWrites)));
+    }
+    batch.forEach(this::flush);
   }
 
   void flush(Slot slot) {

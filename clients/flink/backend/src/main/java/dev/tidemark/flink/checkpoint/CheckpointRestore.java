@@ -1,17 +1,15 @@
 package dev.tidemark.flink.checkpoint;
 
-import dev.tidemark.client.Snapshots;
 import dev.tidemark.client.Wire;
 import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.cluster.SnapshotPath;
 import dev.tidemark.flink.config.Shards;
 import dev.tidemark.flink.rows.RowKeys;
-import dev.tidemark.flink.store.StoreNames;
-import dev.tidemark.flink.store.Stores;
+import dev.tidemark.flink.store.SnapshotRows;
+import dev.tidemark.flink.store.Store;
 import dev.tidemark.flink.table.Catalog;
 import dev.tidemark.flink.table.Schema;
 import dev.tidemark.flink.table.Serializers;
-import dev.tidemark.flink.table.StateTable;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -58,10 +56,11 @@ public final class CheckpointRestore<K> {
   }
 
   /**
-   * Opens the stores at their snapshots. Rows are copied only if the job's name, the operator's id
-   * or their shard's key groups have changed. Returns the serializer of keys to go on with.
+   * Opens the shards at their snapshots. Rows are copied only if their layout, the job's name, the
+   * operator's id or their shard's key groups have changed. Returns the serializer of keys to go on
+   * with.
    */
-  public TypeSerializer<K> restore(TypeSerializer<K> newKeys, Stores stores, Catalog catalog)
+  public TypeSerializer<K> restore(TypeSerializer<K> newKeys, Store store, Catalog catalog)
       throws StateMigrationException {
     var keys =
         Serializers.forKeys(
@@ -70,16 +69,13 @@ public final class CheckpointRestore<K> {
             sources.stream()
                 .map(it -> it.metadata.serializers().getKeySerializerSnapshot())
                 .toList());
-    var retentionsMs = new HashMap<>(Map.of(StoreNames.MAIN, 0L));
+
     var snapshots = new HashMap<Wire.Partition, Long>();
     for (var source : sources) {
-      source
-          .metadata
-          .retentionsMs()
-          .forEach((storeId, ms) -> retentionsMs.merge(storeId, ms, CheckpointRestore::longer));
+      store.cache.statesWithPieces.addAll(source.metadata.statesWithPieces());
       var inPlace =
-          stores.layout.parts().stream()
-              .filter(part -> isInPlace(source, stores, part.keyGroups().getStartKeyGroup()))
+          store.layout.parts().stream()
+              .filter(part -> isInPlace(source, store, part.keyGroups().getStartKeyGroup()))
               .map(Shards.Part::partition)
               .collect(Collectors.toSet());
       source.snapshots.forEach(
@@ -89,43 +85,71 @@ public final class CheckpointRestore<K> {
             }
           });
     }
-    stores.open(retentionsMs, snapshots);
+    store.open(snapshots);
     for (var source : sources) {
-      for (var whole : source.metadata.schemas()) {
-        var schema = whole.within(stores.layout.keyGroups());
-        if (schema.keyGroups().getNumberOfKeyGroups() > 0) {
-          catalog.restore(schema);
-        }
-        for (int keyGroup : schema.keyGroups()) {
-          if (!isInPlace(source, stores, keyGroup)) {
-            copy(source, schema, keyGroup, stores.snapshots(), catalog.table(schema));
-          }
-        }
+      var schemas =
+          source.metadata.schemas().stream()
+              .map(whole -> whole.within(store.layout.keyGroups()))
+              .filter(schema -> schema.keyGroups().getNumberOfKeyGroups() > 0)
+              .toList();
+      schemas.forEach(catalog::restore);
+      if (source.metadata.hasOldRows()) {
+        copyOldRows(source, schemas, store, catalog);
+      } else {
+        copyMovedRows(source, schemas, store, catalog);
       }
     }
     return keys;
   }
 
-  /** Subtasks differ if only some have registered a state since its TTL changed. 0 is for ever. */
-  private static long longer(long oneMs, long otherMs) {
-    return oneMs == 0 || otherMs == 0 ? 0 : Math.max(oneMs, otherMs);
-  }
-
   /** Whether the key group stays in its partition, together with the same others. */
-  private boolean isInPlace(Source<K> source, Stores stores, int keyGroup) {
+  private boolean isInPlace(Source<K> source, Store store, int keyGroup) {
     var earlier = source.metadata.layout();
-    return source.metadata.names().equals(stores.names)
+    return !source.metadata.hasOldRows()
+        && source.metadata.names().equals(store.names)
         && earlier.keyGroups().contains(keyGroup)
-        && earlier.partOf(keyGroup).equals(stores.layout.partOf(keyGroup));
+        && earlier.partOf(keyGroup).equals(store.layout.partOf(keyGroup));
   }
 
-  private void copy(
-      Source<K> source, Schema schema, int keyGroup, Snapshots snapshots, StateTable table) {
-    var part = source.metadata.layout().partOf(keyGroup);
-    var partition = source.metadata.names().partition(schema.storeId(), part.partition());
-    long snapshot = source.snapshots.getOrDefault(partition, Snapshots.EMPTY);
-    try (var rows = snapshots.scan(partition, snapshot, RowKeys.range(keyGroup, table.id))) {
-      rows.forEachRemaining(row -> table.copy(keyGroup, row.key, row.value));
+  private void copyMovedRows(Source<K> source, List<Schema> schemas, Store store, Catalog catalog) {
+    var earlier = source.metadata.layout();
+    for (int keyGroup : earlier.keyGroups().getIntersection(store.layout.keyGroups())) {
+      if (isInPlace(source, store, keyGroup)) {
+        continue;
+      }
+      var tables =
+          schemas.stream()
+              .filter(schema -> schema.keyGroups().contains(keyGroup))
+              .map(catalog::table)
+              .collect(Collectors.toMap(table -> table.id, table -> table));
+      var partition = source.metadata.names().partition(earlier.partOf(keyGroup).partition());
+      var snapshot = new SnapshotRows(store.snapshots(), partition, source.snapshots);
+      try (var rows = snapshot.keyGroup(keyGroup)) {
+        rows.forEachRemaining(row -> tables.get(RowKeys.stateId(row.key)).copy(keyGroup, row));
+      }
+    }
+  }
+
+  /** It also empties the job's stores of states with a TTL, whose rows would stay for ever. */
+  private void copyOldRows(Source<K> source, List<Schema> schemas, Store store, Catalog catalog) {
+    var names = source.metadata.names();
+    var unused = new ArrayList<Wire.Partition>();
+    for (var schema : schemas) {
+      var table = catalog.table(schema);
+      for (int keyGroup : schema.keyGroups()) {
+        var part = source.metadata.layout().partOf(keyGroup);
+        var partition = OldRows.partition(names, schema, part.partition());
+        var snapshot = new SnapshotRows(store.snapshots(), partition, source.snapshots);
+        try (var rows = snapshot.scan(OldRows.range(keyGroup, table.id))) {
+          rows.forEachRemaining(row -> OldRows.copy(keyGroup, row, table));
+        }
+        if (schema.hasTtl() && keyGroup == part.keyGroups().getStartKeyGroup()) {
+          unused.add(partition);
+        }
+      }
+    }
+    if (names.equals(store.names)) {
+      store.empty(unused);
     }
   }
 }

@@ -6,7 +6,7 @@ import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.cluster.SnapshotPath;
 import dev.tidemark.flink.store.Shard;
 import dev.tidemark.flink.store.SnapshotSet;
-import dev.tidemark.flink.store.Stores;
+import dev.tidemark.flink.store.Store;
 import dev.tidemark.flink.table.Catalog;
 import java.io.IOException;
 import java.util.List;
@@ -23,7 +23,7 @@ import org.apache.flink.runtime.state.SnapshotResult;
 
 /** Takes a subtask's checkpoints and native savepoints. Call it on the task's thread. */
 public final class Checkpointer<K> {
-  private final Stores stores;
+  private final Store store;
   private final Catalog catalog;
   private final TypeSerializer<K> keys;
   private final SnapshotIds ids;
@@ -37,12 +37,12 @@ public final class Checkpointer<K> {
   private boolean hasSwept;
 
   public Checkpointer(
-      Stores stores,
+      Store store,
       Catalog catalog,
       TypeSerializer<K> keys,
       SnapshotIds ids,
       CloseableRegistry onClose) {
-    this.stores = stores;
+    this.store = store;
     this.catalog = catalog;
     this.keys = keys;
     this.ids = ids;
@@ -57,17 +57,19 @@ public final class Checkpointer<K> {
     if (catalog.names().isEmpty()) {
       return DoneFuture.of(SnapshotResult.empty());
     }
-    var metadata = Metadata.of(stores, catalog, keys, isSavepoint ? SnapshotIds.NONE : ids);
-    var shards = stores.shards();
+    var shards = store.shards();
     shards.forEach(Shard::check);
+    // The flush may cut a state's first large value, which the metadata must tell.
+    store.cache.flush();
+    var metadata = Metadata.of(store, catalog, keys, isSavepoint ? SnapshotIds.NONE : ids);
     long ownId = isSavepoint ? SnapshotIds.forSavepoint() : ids.next(checkpoint);
     var snapshots = new SnapshotSet(shards, ChosenId.orElse(options, ownId), isSavepoint);
-    long newBytes = stores.writtenBytes() - checkpointedBytes;
+    long newBytes = store.writtenBytes() - checkpointedBytes;
     if (!isSavepoint) {
       checkpointedBytes += newBytes;
       unconfirmed.put(checkpoint, snapshots.paths());
     }
-    var handle = new HandleWriter(stores, checkpoint, metadata, newBytes);
+    var handle = new HandleWriter(store, checkpoint, metadata, newBytes);
     return PendingSnapshot.start(snapshots, handle, streams, onClose);
   }
 
@@ -78,13 +80,11 @@ public final class Checkpointer<K> {
       return;
     }
     // The mark is for external readers: no restore depends on it.
-    taken.forEach(it -> stores.snapshots().markComplete(it.partition(), it.id(), false));
+    taken.forEach(it -> store.snapshots().markComplete(it.partition(), it.id(), false));
     // A completed checkpoint shows that this attempt is no zombie.
     if (!hasSwept) {
       hasSwept = true;
-      stores
-          .shards()
-          .forEach(it -> Releases.releaseTemporary(stores.config(), it.id, stores.firstEpoch(it)));
+      store.shards().forEach(it -> Releases.releaseTemporary(store.config(), it.id, it.epoch()));
     }
   }
 

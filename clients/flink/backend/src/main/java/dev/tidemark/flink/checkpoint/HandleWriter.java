@@ -1,7 +1,7 @@
 package dev.tidemark.flink.checkpoint;
 
 import dev.tidemark.flink.cluster.SnapshotPath;
-import dev.tidemark.flink.store.Stores;
+import dev.tidemark.flink.store.Store;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.UUID;
@@ -24,7 +24,7 @@ import org.apache.flink.util.concurrent.FutureUtils;
  *
  * @param newBytes what was written since the last checkpoint, for Flink's statistics
  */
-record HandleWriter(Stores stores, long checkpoint, Metadata<?> metadata, long newBytes) {
+record HandleWriter(Store store, long checkpoint, Metadata<?> metadata, long newBytes) {
   KeyedStateHandle write(
       Collection<SnapshotPath> snapshots,
       CheckpointStreamFactory streams,
@@ -42,7 +42,7 @@ record HandleWriter(Stores stores, long checkpoint, Metadata<?> metadata, long n
 
     return new IncrementalRemoteKeyedStateHandle(
         UUID.randomUUID(),
-        stores.layout.keyGroups(),
+        store.layout.keyGroups(),
         checkpoint,
         new ArrayList<>(),
         new ArrayList<>(files),
@@ -52,7 +52,7 @@ record HandleWriter(Stores stores, long checkpoint, Metadata<?> metadata, long n
 
   private CompletableFuture<HandleAndLocalPath> file(SnapshotPath snapshot) {
     var path = new Path(snapshot.toString());
-    return stores
+    return store
         .snapshots()
         .storedBytes(snapshot.partition())
         .thenApply(

@@ -2,16 +2,16 @@ package dev.tidemark.flink.checkpoint;
 
 import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.config.Shards;
+import dev.tidemark.flink.store.Store;
 import dev.tidemark.flink.store.StoreNames;
-import dev.tidemark.flink.store.Stores;
 import dev.tidemark.flink.table.Catalog;
 import dev.tidemark.flink.table.RestoredMeta;
 import dev.tidemark.flink.table.Schema;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.core.memory.DataInputView;
 import org.apache.flink.core.memory.DataOutputView;
@@ -22,12 +22,14 @@ import org.apache.flink.runtime.state.KeyedBackendSerializationProxy;
 /**
  * A handle's meta stream: all that a restore needs beside the snapshots. It is stored data.
  *
+ * @param hasOldRows its snapshots have {@link OldRows}
  * @param owner those of the job whose checkpoint it is. None for a savepoint.
  */
 record Metadata<K>(
     StoreNames names,
     Shards layout,
-    Map<Integer, Long> retentionsMs,
+    boolean hasOldRows,
+    Set<Integer> statesWithPieces,
     SnapshotIds owner,
     List<Schema> schemas,
     KeyedBackendSerializationProxy<K> serializers) {
@@ -35,20 +37,26 @@ record Metadata<K>(
   private static final int MAGIC = 0x54444d4b;
 
   /** Also stands for the layout of rows. */
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   private static final KeyGroupRange ALL_KEY_GROUPS =
       KeyGroupRange.of(0, KeyGroupRangeAssignment.UPPER_BOUND_MAX_PARALLELISM - 1);
 
   /** Call it on the task's thread. */
   static <K> Metadata<K> of(
-      Stores stores, Catalog catalog, TypeSerializer<K> keys, SnapshotIds owner) {
+      Store store, Catalog catalog, TypeSerializer<K> keys, SnapshotIds owner) {
     var schemas = catalog.names().stream().flatMap(name -> catalog.schemas(name).stream()).toList();
     var serializers =
         new KeyedBackendSerializationProxy<>(
             keys, schemas.stream().map(Schema::meta).map(RestoredMeta::toSave).toList(), false);
     return new Metadata<>(
-        stores.names, stores.layout, stores.retentionsMs(), owner, schemas, serializers);
+        store.names,
+        store.layout,
+        false,
+        Set.copyOf(store.cache.statesWithPieces),
+        owner,
+        schemas,
+        serializers);
   }
 
   void write(DataOutputView out) throws IOException {
@@ -59,10 +67,9 @@ record Metadata<K>(
     write(layout.keyGroups(), out);
     out.writeInt(layout.groupsPerShard());
     out.writeInt(layout.sparePartition());
-    out.writeInt(retentionsMs.size());
-    for (var store : retentionsMs.entrySet()) {
-      out.writeInt(store.getKey());
-      out.writeLong(store.getValue());
+    out.writeInt(statesWithPieces.size());
+    for (int stateId : statesWithPieces) {
+      out.writeInt(stateId);
     }
     out.writeInt(owner.jobTag());
     serializers.write(out);
@@ -97,9 +104,15 @@ record Metadata<K>(
         version == 1
             ? new Shards(ALL_KEY_GROUPS, in.readInt(), 0)
             : new Shards(readKeyGroups(in), in.readInt(), in.readInt());
-    var retentionsMs = new TreeMap<Integer, Long>();
+    boolean hasOldRows = version <= 2;
+    var statesWithPieces = new TreeSet<Integer>();
     for (int left = in.readInt(); left > 0; left--) {
-      retentionsMs.put(in.readInt(), in.readLong());
+      if (hasOldRows) {
+        // A store's id and its retention.
+        in.skipBytesToRead(Integer.BYTES + Long.BYTES);
+      } else {
+        statesWithPieces.add(in.readInt());
+      }
     }
     var owner = new SnapshotIds(in.readInt());
     var serializers = new KeyedBackendSerializationProxy<K>(userCode);
@@ -108,7 +121,7 @@ record Metadata<K>(
       schemas.add(
           new Schema(readKeyGroups(in), meta, in.readBoolean(), version > 1 && in.readBoolean()));
     }
-    return new Metadata<>(names, layout, retentionsMs, owner, schemas, serializers);
+    return new Metadata<>(names, layout, hasOldRows, statesWithPieces, owner, schemas, serializers);
   }
 
   static IOException foreign() {

@@ -7,7 +7,7 @@ import org.apache.flink.runtime.state.KeyGroupRange;
 
 /**
  * How a subtask's key groups fall into shards. A shard is a fixed range of key groups, and one
- * partition of each of the operator's stores.
+ * partition of the operator's store.
  *
  * <p>Flink may choose a parallelism that cuts a shard, as the adaptive scheduler does when a
  * TaskManager dies. The part that begins a shard then keeps its partition.

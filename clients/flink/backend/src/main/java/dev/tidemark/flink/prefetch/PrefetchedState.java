@@ -4,6 +4,7 @@ import dev.tidemark.flink.cache.CacheKey;
 import dev.tidemark.flink.cache.CachedRows;
 import dev.tidemark.flink.rows.KeyCodec;
 import dev.tidemark.flink.rows.SerializedKey;
+import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.table.Catalog;
 import dev.tidemark.flink.table.StateTable;
 import java.util.ArrayList;
@@ -54,7 +55,7 @@ public final class PrefetchedState<N> {
       var own = prefixes.computeIfAbsent(table.cached(key.keyGroup()), rows -> new ArrayList<>());
       wanted.forEach(namespace -> own.add(new CacheKey(keys.prefix(key, namespace))));
     }
-    prefixes.forEach(CachedRows::prefetch);
+    prefixes.forEach((rows, own) -> rows.prefetch(own, table.shape == Shape.VALUE));
   }
 
   /** Starts to fetch what these timers will read, if they have this state's kind of namespace. */
@@ -63,7 +64,7 @@ public final class PrefetchedState<N> {
     if (timersNamespaces.equals(namespaces)) {
       var prefixes =
           timers.stream().map(it -> new CacheKey(keys.prefix(it.key, (N) it.namespace))).toList();
-      table.cached(keyGroup).prefetch(prefixes);
+      table.cached(keyGroup).prefetch(prefixes, table.shape == Shape.VALUE);
     }
   }
 }

@@ -5,7 +5,7 @@ import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.flink.cache.CacheKey;
 import dev.tidemark.flink.rows.Codec;
 import dev.tidemark.flink.rows.SerializedKey;
-import dev.tidemark.flink.store.Stores;
+import dev.tidemark.flink.store.Store;
 import dev.tidemark.flink.table.Catalog;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,9 +56,9 @@ public final class Prefetcher<K> {
   private long fetches;
 
   public Prefetcher(
-      StateBackend.KeyedStateBackendParameters<K> subtask, Stores stores, TypeSerializer<K> keys) {
-    inputs = UpcomingRecords.of(subtask.getEnv(), stores.names.operator());
-    counters = stores.counters;
+      StateBackend.KeyedStateBackendParameters<K> subtask, Store store, TypeSerializer<K> keys) {
+    inputs = UpcomingRecords.of(subtask.getEnv(), store.names.operator());
+    counters = store.counters;
     this.keys = keys.duplicate();
     keyGroups = subtask.getKeyGroupRange();
     maxParallelism = subtask.getNumberOfKeyGroups();

@@ -13,14 +13,13 @@ public final class Codec {
   private final DataOutputSerializer out = new DataOutputSerializer(128);
   private final DataInputDeserializer in = new DataInputDeserializer();
 
-  /** A row's value. */
+  /** A row's value, or one element of a list. */
   public <T> byte[] value(Shape shape, TypeSerializer<T> serializer, T value) {
     out.clear();
     write(shape, serializer, value);
     return out.getCopyOfBuffer();
   }
 
-  /** The values of a list's rows. */
   public <T> Elements elements(TypeSerializer<T> serializer, List<T> list) {
     out.clear();
     var ends = new int[list.size()];
@@ -34,10 +33,11 @@ public final class Codec {
 
   private <T> void write(Shape shape, TypeSerializer<T> serializer, T value) {
     try {
-      if (shape == Shape.MAP) {
-        out.writeBoolean(value == null);
-      } else {
+      if (shape != Shape.MAP) {
         Objects.requireNonNull(value, "a list state cannot hold null");
+      }
+      if (shape.valueOffset() > 0) {
+        out.writeBoolean(value == null);
       }
       if (value != null) {
         serializer.serialize(value, out);
@@ -49,7 +49,7 @@ public final class Codec {
 
   /** A record's key. */
   public <K> SerializedKey key(int keyGroup, TypeSerializer<K> serializer, K key) {
-    return new SerializedKey(keyGroup, value(Shape.VALUE, serializer, key));
+    return new SerializedKey(keyGroup, value(Shape.QUEUE, serializer, key));
   }
 
   /** The key of a map's entry, or of a timer. */

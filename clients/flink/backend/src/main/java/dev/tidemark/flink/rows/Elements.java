@@ -1,9 +1,24 @@
 package dev.tidemark.flink.rows;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
-/** A list's serialized elements, one after the other in one array. */
+/**
+ * A list's serialized elements, one after the other in one array.
+ *
+ * <p>A row has a chunk of them, which is stored data: a byte of flags, their count, each one's
+ * length, and then their bytes. Numbers have 7 bits to a byte, the lowest first.
+ */
 public final class Elements {
+  /** A chunk has no more than this, unless it is of one element. About a node's block. */
+  public static final int CHUNK_BYTES = 4 << 10;
+
+  /** Stands between elements in a canonical savepoint, and for queryable state. */
+  public static final byte DELIMITER = ',';
+
+  private static final int VARINT_BITS = 7;
+  private static final int VARINT_MORE = 1 << VARINT_BITS;
   private static final byte[] NO_BYTES = {};
   private static final int[] NO_ENDS = {};
 
@@ -32,6 +47,74 @@ public final class Elements {
     return new Elements(element, new int[] {element.length});
   }
 
+  public static Elements ofChunk(byte[] chunk) {
+    var in = ByteBuffer.wrap(chunk).position(1);
+    var ends = new int[readVarint(in)];
+    for (int index = 0, end = 0; index < ends.length; index++) {
+      ends[index] = end += readVarint(in);
+    }
+    return new Elements(Arrays.copyOfRange(chunk, in.position(), chunk.length), ends);
+  }
+
+  /** The row's value that has the elements from {@code from} up to {@code to}. */
+  public byte[] chunk(int from, int to) {
+    int length = start(to) - start(from);
+    int headerBytes = 1 + varintBytes(to - from);
+    for (int index = from; index < to; index++) {
+      headerBytes += varintBytes(ends[index] - start(index));
+    }
+    var out = ByteBuffer.allocate(headerBytes + length).position(1);
+    writeVarint(to - from, out);
+    for (int index = from; index < to; index++) {
+      writeVarint(ends[index] - start(index), out);
+    }
+    return out.put(bytes, start(from), length).array();
+  }
+
+  /** All elements with delimiters. It must have one. */
+  public byte[] toCanonical() {
+    var out = ByteBuffer.allocate(Math.addExact(start(size), size - 1)).put(bytes, 0, ends[0]);
+    for (int index = 1; index < size; index++) {
+      out.put(DELIMITER).put(bytes, start(index), ends[index] - start(index));
+    }
+    return out.array();
+  }
+
+  /** About how many bytes those elements take in chunks. */
+  public long chunkBytes(int from, int to) {
+    return (long) start(to) - start(from) + (to - from);
+  }
+
+  /** Where the chunk that starts at {@code from} ends. */
+  public int chunkEnd(int from) {
+    int to = from + 1;
+    while (to < size && chunkBytes(from, to + 1) <= CHUNK_BYTES) {
+      to++;
+    }
+    return to;
+  }
+
+  private static int varintBytes(int number) {
+    return (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(number | 1)) / VARINT_BITS + 1;
+  }
+
+  private static void writeVarint(int number, ByteBuffer out) {
+    for (; number >= VARINT_MORE; number >>>= VARINT_BITS) {
+      out.put((byte) (number | VARINT_MORE));
+    }
+    out.put((byte) number);
+  }
+
+  private static int readVarint(ByteBuffer in) {
+    for (int number = 0, shift = 0; ; shift += VARINT_BITS) {
+      byte next = in.get();
+      number |= (next & (VARINT_MORE - 1)) << shift;
+      if (next >= 0) {
+        return number;
+      }
+    }
+  }
+
   public int size() {
     return size;
   }
@@ -41,18 +124,11 @@ public final class Elements {
     return index == 0 ? 0 : ends[index - 1];
   }
 
-  /** A copy of one element. */
-  public byte[] get(int index) {
-    return Arrays.copyOfRange(bytes, start(index), ends[index]);
-  }
-
-  /** The length of the longest element, or 0. */
-  public int longest() {
-    int longest = 0;
+  /** Gives a copy of each element. */
+  public void forEach(Consumer<byte[]> action) {
     for (int index = 0; index < size; index++) {
-      longest = Math.max(longest, ends[index] - start(index));
+      action.accept(Arrays.copyOfRange(bytes, start(index), ends[index]));
     }
-    return longest;
   }
 
   /**

@@ -3,8 +3,6 @@ package dev.tidemark.flink.rows;
 import dev.tidemark.client.RecordPacker;
 import dev.tidemark.client.Row;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 
 /**
@@ -34,14 +32,8 @@ public final class LongMapKeys {
       return key;
     }
     int start = RowKeys.suffixStart(key);
-    try {
-      var hash = MessageDigest.getInstance("SHA-256");
-      hash.update(key, start, key.length - start);
-      return RowKeys.withSuffix(
-          Arrays.copyOf(key, start + HEAD_BYTES), hash.digest(), 0, HASH_BYTES);
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JVM has SHA-256", e);
-    }
+    var hash = RowKeys.sha256(key, start);
+    return RowKeys.withSuffix(Arrays.copyOf(key, start + HEAD_BYTES), hash, 0, HASH_BYTES);
   }
 
   /** Null for a delete. */
@@ -66,11 +58,18 @@ public final class LongMapKeys {
 
   /** A map's row as it would be if keys had no limit. */
   public static Row expand(Row stored) {
+    return (stored.value[0] & HAS_KEY) == 0
+        ? stored
+        : expand(stored, RowKeys.suffixStart(stored.key));
+  }
+
+  /** The same, for a row whose entry's key starts there. */
+  public static Row expand(Row stored, int suffixStart) {
     int end = valueEnd(stored.value);
     if (end == stored.value.length) {
       return stored;
     }
-    var prefix = Arrays.copyOf(stored.key, RowKeys.suffixStart(stored.key));
+    var prefix = Arrays.copyOf(stored.key, suffixStart);
     var key = RowKeys.withSuffix(prefix, stored.value, end, stored.value.length - Integer.BYTES);
     var value = Arrays.copyOf(stored.value, end);
     value[0] &= ~HAS_KEY;

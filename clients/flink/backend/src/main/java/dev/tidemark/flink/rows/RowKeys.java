@@ -5,26 +5,43 @@ import dev.tidemark.client.Range;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 
 /**
  * The layout of rows' keys. It is stored data, and both state APIs share it.
  *
  * <pre>
- * value  HEADER  escaped(key, namespace)
- * list   HEADER  escaped(key, namespace)  00 01  offset (8 bytes)
- * map    HEADER  escaped(key, namespace)  00 01  the entry's key
- * timer  HEADER                           00 01  time, key, namespace
+ * value     group  escaped(key, namespace)        00 01  state
+ * list      group  escaped(key, namespace)        00 01  state  offset (8 bytes)
+ * map       group  escaped(key, namespace)  mark  00 01  state  the entry's key
+ * timer  FE group                                 00 01  state  time, key, namespace
+ * piece  FF escaped(SHA-256 of its row's key)     00 01  state  its number (8 bytes)
  * </pre>
  *
- * <p>The header is the key group in 2 bytes and the state's id in 4, as digits from 1 to 255. Nodes
- * and caches take all up to the first {@code 00 01} as a prefix that is read together. So escaping
- * puts a {@code 02} between a {@code 00} and a following {@code 01} or {@code 02}.
+ * <p>The key group has 2 bytes and the state's id 4, as digits from 1 to 255. A partition is a
+ * family, whose tags are those ids. Nodes take all up to the first {@code 00 01} as a prefix. So
+ * escaping puts a {@code 02} between a {@code 00} and a following {@code 01} or {@code 02}.
+ *
+ * <p>A map's mark is two bytes of its id. It gives the map a prefix of its own, right after its
+ * key's other rows. So filters can tell that one side of a join is empty, though the other is not.
  */
 public final class RowKeys {
-  private static final int KEY_GROUP_BYTES = 2;
-  private static final int HEADER_BYTES = KEY_GROUP_BYTES + Integer.BYTES;
+  public static final int KEY_GROUP_BYTES = 2;
+  private static final int MARK_BYTES = 2;
+
+  /** 00 01 and the state's id. */
+  private static final int ENDING_BYTES = 2 + Integer.BYTES;
+
+  private static final byte TIMERS = (byte) 0xfe;
+  private static final byte PIECES = (byte) 0xff;
+
+  /** Set in each byte of a mark, so that none needs an escape. */
+  private static final int MARK_BITS = 0x0404;
+
   private static final int BASE = 255;
   private static final byte CLOSE = 1;
   private static final byte ESCAPE = 2;
@@ -43,9 +60,27 @@ public final class RowKeys {
     return id;
   }
 
-  /** All rows of a state in a key group. */
-  public static Range range(int keyGroup, int stateId) {
-    return Range.prefix(prefix(keyGroup, stateId, Shape.VALUE, new byte[0], 0, 0));
+  /** The state that a row belongs to. */
+  public static int stateId(byte[] rowKey) {
+    return ByteBuffer.wrap(rowKey).getInt(Prefix.closedLength(rowKey));
+  }
+
+  private static byte[] digits(int keyGroup) {
+    return new byte[] {(byte) (keyGroup / BASE + 1), (byte) (keyGroup % BASE + 1)};
+  }
+
+  private static byte[] timersStart(int keyGroup) {
+    return withSuffix(new byte[] {TIMERS}, digits(keyGroup), 0, KEY_GROUP_BYTES);
+  }
+
+  /** The rows of all states in a key group, but for the pieces of large values. */
+  public static Range states(int keyGroup) {
+    return Range.prefix(digits(keyGroup));
+  }
+
+  /** Those and the key group's timers. */
+  public static List<Range> statesAndTimers(int keyGroup) {
+    return List.of(states(keyGroup), Range.prefix(timersStart(keyGroup)));
   }
 
   /** What all timers of a queue in a key group start with. */
@@ -53,26 +88,52 @@ public final class RowKeys {
     return prefix(keyGroup, stateId, Shape.QUEUE, new byte[0], 0, 0);
   }
 
+  /** What the pieces of a row's value start with. */
+  public static byte[] piecesPrefix(byte[] rowKey) {
+    var hash = sha256(rowKey, 0);
+    return closed(new byte[] {PIECES}, hash, 0, hash.length, 0, stateId(rowKey));
+  }
+
+  static byte[] sha256(byte[] bytes, int from) {
+    try {
+      var hash = MessageDigest.getInstance("SHA-256");
+      hash.update(bytes, from, bytes.length - from);
+      return hash.digest();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JVM has SHA-256", e);
+    }
+  }
+
   /** A value's whole key, or a collection's prefix, for a serialized key and namespace. */
   public static byte[] prefix(
       int keyGroup, int stateId, Shape shape, byte[] bytes, int from, int to) {
-    int length = HEADER_BYTES + to - from + (shape == Shape.VALUE ? 0 : 2);
+    var start = shape == Shape.QUEUE ? timersStart(keyGroup) : digits(keyGroup);
+    return closed(start, bytes, from, to, markBytes(shape), stateId);
+  }
+
+  private static int markBytes(Shape shape) {
+    return shape == Shape.MAP ? MARK_BYTES : 0;
+  }
+
+  private static byte[] closed(
+      byte[] start, byte[] bytes, int from, int to, int markBytes, int stateId) {
+    int length = start.length + to - from + markBytes + ENDING_BYTES;
     for (int at = from + 1; at < to; at++) {
       length += needsEscape(bytes, at) ? 1 : 0;
     }
-    var key = new byte[length];
-    key[0] = (byte) (keyGroup / BASE + 1);
-    key[1] = (byte) (keyGroup % BASE + 1);
-    ByteBuffer.wrap(key).putInt(KEY_GROUP_BYTES, stateId);
-    for (int at = from, next = HEADER_BYTES; at < to; at++) {
+    var key = Arrays.copyOf(start, length);
+    int next = start.length;
+    for (int at = from; at < to; at++) {
       if (at > from && needsEscape(bytes, at)) {
         key[next++] = ESCAPE;
       }
       key[next++] = bytes[at];
     }
-    if (shape != Shape.VALUE) {
-      key[length - 1] = CLOSE;
+    var ending = ByteBuffer.wrap(key).position(next);
+    if (markBytes > 0) {
+      ending.putShort((short) (stateId | MARK_BITS));
     }
+    ending.putShort(CLOSE).putInt(stateId);
     return key;
   }
 
@@ -82,14 +143,24 @@ public final class RowKeys {
 
   /** Where a list's offset, a map's key or a timer starts. For a value, the key's length. */
   public static int suffixStart(byte[] rowKey) {
-    return Prefix.escaped(rowKey).length;
+    return Prefix.closedLength(rowKey) + Integer.BYTES;
+  }
+
+  /** The {@link #prefix} of a row's key. */
+  public static byte[] prefixOf(byte[] rowKey) {
+    return Arrays.copyOf(rowKey, suffixStart(rowKey));
   }
 
   /** The serialized key and namespace that {@link #prefix} was given. */
   public static byte[] keyAndNamespace(byte[] rowKey, Shape shape) {
-    int end = shape == Shape.VALUE ? rowKey.length : suffixStart(rowKey) - 2;
-    var bytes = new ByteArrayOutputStream(end);
-    for (int at = HEADER_BYTES; at < end; at++) {
+    int end = suffixStart(rowKey) - ENDING_BYTES - markBytes(shape);
+    return unescape(rowKey, shape == Shape.QUEUE ? end : KEY_GROUP_BYTES, end);
+  }
+
+  /** The byte before {@code from} must not be 0. */
+  public static byte[] unescape(byte[] rowKey, int from, int to) {
+    var bytes = new ByteArrayOutputStream(to);
+    for (int at = from; at < to; at++) {
       if (rowKey[at - 1] != 0 || rowKey[at] != ESCAPE) {
         bytes.write(rowKey[at]);
       }

@@ -1,22 +1,24 @@
 package dev.tidemark.flink.rows;
 
 import dev.tidemark.client.Row;
+import java.util.Arrays;
+import java.util.function.UnaryOperator;
 import org.apache.flink.api.common.state.StateDescriptor;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.common.typeutils.base.ListSerializer;
 import org.apache.flink.api.common.typeutils.base.MapSerializer;
 import org.apache.flink.runtime.state.metainfo.StateMetaInfoSnapshot;
 
-/** What a state keeps for each key and namespace. It decides how its rows look. */
+/**
+ * What a state keeps for each key and namespace. It decides how its rows look. But for a timer's,
+ * each row's value starts with a byte of flags, and may be cut into {@link LargeValues}' pieces.
+ */
 public enum Shape {
   /** One row: a value, reducing or aggregating state. */
   VALUE,
-  /** A row for each element. Its key ends with the offset of its write. */
+  /** A row for each {@link Elements#chunk}. Its key ends with the offset of its first write. */
   LIST,
-  /**
-   * A row for each entry. Its value starts with a byte that is 1 for null. See also {@link
-   * LongMapKeys}.
-   */
+  /** A row for each entry. Its flags are 1 for null. See also {@link LongMapKeys}. */
   MAP,
   /** A row for each timer, with an empty value. */
   QUEUE;
@@ -33,9 +35,35 @@ public enum Shape {
     };
   }
 
-  /** Where the serialized object starts in a row's value. */
+  /** Where the serialized object starts in an item: a row's value, or one element of a list. */
   public int valueOffset() {
-    return this == MAP ? 1 : 0;
+    return this == LIST || this == QUEUE ? 0 : 1;
+  }
+
+  /** An item as a canonical savepoint has it. */
+  public byte[] toCanonical(byte[] item) {
+    return this == VALUE ? Arrays.copyOfRange(item, 1, item.length) : item;
+  }
+
+  public byte[] fromCanonical(byte[] item) {
+    return this == VALUE ? RowKeys.withSuffix(new byte[1], item, 0, item.length) : item;
+  }
+
+  /** Replaces each item of a row's value, or drops it for null. Null if none is left. */
+  public byte[] mapItems(byte[] value, UnaryOperator<byte[]> next) {
+    if (this != LIST) {
+      return next.apply(value);
+    }
+    var kept = new Elements();
+    Elements.ofChunk(value)
+        .forEach(
+            element -> {
+              var replaced = next.apply(element);
+              if (replaced != null) {
+                kept.add(replaced);
+              }
+            });
+    return kept.size() == 0 ? null : kept.chunk(0, kept.size());
   }
 
   /** Whether the row is a map's entry with the value null. */

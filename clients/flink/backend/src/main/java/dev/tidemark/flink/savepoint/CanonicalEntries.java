@@ -1,35 +1,42 @@
 package dev.tidemark.flink.savepoint;
 
-import dev.tidemark.client.Prefix;
 import dev.tidemark.client.Row;
 import dev.tidemark.client.RowIterator;
+import dev.tidemark.flink.rows.Elements;
 import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.table.JoinedSchema;
 import dev.tidemark.flink.table.StateTable;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import org.apache.flink.core.memory.DataOutputSerializer;
 import org.apache.flink.runtime.state.CompositeKeySerializationUtils;
 import org.apache.flink.runtime.state.KeyGroupRange;
 import org.apache.flink.runtime.state.KeyValueStateIterator;
 
-/** Turns rows into a canonical savepoint's entries, in the order of key group and state. */
+/**
+ * Turns rows into a canonical savepoint's entries, with one scan of each key group. So its states
+ * take turns, key by key. The format names the state again at each such change.
+ */
 final class CanonicalEntries implements KeyValueStateIterator {
-  static final byte LIST_DELIMITER = ',';
 
   private final List<StateTable> tables;
   private final List<JoinedSchema> schemas;
+  private final Map<Integer, Integer> statesById = new HashMap<>();
   private final int lastKeyGroup;
   private final int keyGroupBytes;
-  private final BiFunction<StateTable, Integer, RowIterator> scan;
+  private final IntFunction<RowIterator> scan;
   private final DataOutputSerializer out = new DataOutputSerializer(128);
   private RowIterator rows = RowIterator.of(List.of());
 
-  /** The next row of this state and key group, or null. */
+  /** The next row of this key group, or null. */
   private Row ahead;
+
+  private int aheadState;
 
   private int keyGroup;
   private int state = -1;
@@ -42,50 +49,54 @@ final class CanonicalEntries implements KeyValueStateIterator {
       Map<StateTable, JoinedSchema> states,
       KeyGroupRange keyGroups,
       int keyGroupBytes,
-      BiFunction<StateTable, Integer, RowIterator> scan)
+      IntFunction<RowIterator> scan)
       throws IOException {
     tables = List.copyOf(states.keySet());
     schemas = List.copyOf(states.values());
     this.keyGroupBytes = keyGroupBytes;
     this.scan = scan;
-    keyGroup = keyGroups.getStartKeyGroup();
+    tables.forEach(table -> statesById.put(table.id, statesById.size()));
+    keyGroup = keyGroups.getStartKeyGroup() - 1;
     lastKeyGroup = keyGroups.getEndKeyGroup();
-    if (!tables.isEmpty()) {
-      next();
-      isNewKeyGroup = true;
-    }
+    next();
   }
 
   @Override
   public void next() throws IOException {
-    isNewKeyGroup = false;
-    isNewState = ahead == null;
+    isNewKeyGroup = ahead == null;
     while (ahead == null) {
-      if (++state == tables.size()) {
-        state = 0;
-        isNewKeyGroup = true;
-        if (++keyGroup > lastKeyGroup) {
-          key = null;
-          return;
-        }
+      if (++keyGroup > lastKeyGroup) {
+        key = null;
+        return;
       }
-      rows = scan.apply(tables.get(state), keyGroup);
+      rows = scan.apply(keyGroup);
       take();
     }
+    isNewState = isNewKeyGroup || state != aheadState;
+    state = aheadState;
     var shape = tables.get(state).shape;
     var row = take();
     key = canonicalKey(row.key, shape);
-    value = shape == Shape.LIST ? joinElements(row) : row.value;
+    value = shape == Shape.LIST ? joinElements(row) : shape.toCanonical(row.value);
   }
 
   private Row take() {
     var row = ahead;
-    var shape = tables.get(state).shape;
     do {
-      ahead =
-          rows.hasNext() ? schemas.get(state).convert(keyGroup, shape.expand(rows.next())) : null;
+      ahead = rows.hasNext() ? toSave(rows.next()) : null;
     } while (ahead != null && ahead.value == null);
     return row;
+  }
+
+  /** It has no value if nothing of it is to be saved. */
+  private Row toSave(Row stored) {
+    aheadState = statesById.get(RowKeys.stateId(stored.key));
+    var table = tables.get(aheadState);
+    var row = table.shape.expand(stored);
+    if (table.ttl().getCleanupStrategies().inFullSnapshot()) {
+      row = row.withValue(table.shape.mapItems(row.value, it -> table.hasExpired(it) ? null : it));
+    }
+    return row.value == null ? row : schemas.get(aheadState).convert(keyGroup, row);
   }
 
   private byte[] canonicalKey(byte[] rowKey, Shape shape) throws IOException {
@@ -100,14 +111,12 @@ final class CanonicalEntries implements KeyValueStateIterator {
   }
 
   private byte[] joinElements(Row first) throws IOException {
-    var list = Prefix.escaped(first.key);
-    out.clear();
-    out.write(first.value);
-    while (ahead != null && Prefix.escaped(ahead.key).equals(list)) {
-      out.write(LIST_DELIMITER);
-      out.write(take().value);
+    var list = RowKeys.prefixOf(first.key);
+    var elements = Elements.ofChunk(first.value);
+    while (ahead != null && Arrays.equals(RowKeys.prefixOf(ahead.key), list)) {
+      elements.addAll(Elements.ofChunk(take().value));
     }
-    return out.getCopyOfBuffer();
+    return elements.toCanonical();
   }
 
   @Override

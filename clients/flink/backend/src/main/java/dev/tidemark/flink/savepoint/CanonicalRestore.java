@@ -20,7 +20,7 @@ import org.apache.flink.runtime.state.restore.FullSnapshotRestoreOperation;
 import org.apache.flink.runtime.state.restore.SavepointRestoreResult;
 import org.apache.flink.util.StateMigrationException;
 
-/** Writes the entries of a canonical savepoint into empty stores. */
+/** Writes the entries of a canonical savepoint into an empty store. */
 public final class CanonicalRestore<K> {
   private final Catalog catalog;
   private final int keyGroupBytes;

@@ -1,9 +1,8 @@
 package dev.tidemark.flink.savepoint;
 
-import dev.tidemark.client.Snapshots;
-import dev.tidemark.flink.rows.RowKeys;
+import dev.tidemark.flink.store.SnapshotRows;
 import dev.tidemark.flink.store.SnapshotSet;
-import dev.tidemark.flink.store.Stores;
+import dev.tidemark.flink.store.Store;
 import dev.tidemark.flink.table.Catalog;
 import dev.tidemark.flink.table.JoinedSchema;
 import dev.tidemark.flink.table.StateTable;
@@ -21,7 +20,7 @@ import org.apache.flink.runtime.state.metainfo.StateMetaInfoSnapshot;
 
 /** What Flink writes a canonical savepoint from: snapshots that last until it has read them. */
 public final class CanonicalSavepoint<K> implements FullSnapshotResources<K> {
-  private final Stores stores;
+  private final Store store;
   private final TypeSerializer<K> keys;
   private final int keyGroupBytes;
   private final StreamCompressionDecorator compression;
@@ -30,13 +29,13 @@ public final class CanonicalSavepoint<K> implements FullSnapshotResources<K> {
 
   /** Call it on the task's thread. */
   public CanonicalSavepoint(
-      Stores stores,
+      Store store,
       Catalog catalog,
       TypeSerializer<K> keys,
       int maxParallelism,
       StreamCompressionDecorator compression,
       long snapshotId) {
-    this.stores = stores;
+    this.store = store;
     this.keys = keys.duplicate();
     this.compression = compression;
     keyGroupBytes =
@@ -45,7 +44,7 @@ public final class CanonicalSavepoint<K> implements FullSnapshotResources<K> {
       var schemas = catalog.schemas(name);
       tables.put(catalog.table(schemas.get(0)), new JoinedSchema(schemas));
     }
-    snapshots = new SnapshotSet(stores.shards(), snapshotId);
+    snapshots = new SnapshotSet(store.shards(), snapshotId);
   }
 
   @Override
@@ -56,19 +55,8 @@ public final class CanonicalSavepoint<K> implements FullSnapshotResources<K> {
         tables,
         getKeyGroupRange(),
         keyGroupBytes,
-        (table, keyGroup) -> {
-          var partition = table.shard(keyGroup).id;
-          var rows =
-              stores
-                  .snapshots()
-                  .scan(
-                      partition,
-                      ids.getOrDefault(partition, Snapshots.EMPTY),
-                      RowKeys.range(keyGroup, table.id));
-          return table.ttl().getCleanupStrategies().inFullSnapshot()
-              ? rows.filter(row -> !table.hasExpired(row.value))
-              : rows;
-        });
+        keyGroup ->
+            new SnapshotRows(store.snapshots(), store.shard(keyGroup).id, ids).keyGroup(keyGroup));
   }
 
   @Override
@@ -78,7 +66,7 @@ public final class CanonicalSavepoint<K> implements FullSnapshotResources<K> {
 
   @Override
   public KeyGroupRange getKeyGroupRange() {
-    return stores.layout.keyGroups();
+    return store.layout.keyGroups();
   }
 
   @Override

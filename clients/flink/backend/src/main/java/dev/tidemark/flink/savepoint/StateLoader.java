@@ -1,7 +1,7 @@
 package dev.tidemark.flink.savepoint;
 
-import static dev.tidemark.flink.savepoint.CanonicalEntries.LIST_DELIMITER;
-
+import dev.tidemark.flink.cache.CacheKey;
+import dev.tidemark.flink.rows.Elements;
 import dev.tidemark.flink.rows.KeyCodec;
 import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.rows.Shape;
@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
  * Turns one state's entries in a canonical savepoint into rows.
  *
  * <p>Only deserializing tells where a list's element ends, or a map's key starts. That may fail for
- * a state that the job no longer uses. Its entries are then kept in pieces that {@link
- * CanonicalEntries} joins to the same bytes.
+ * a state that the job no longer uses. Its entries are then kept unsplit, in rows that {@link
+ * CanonicalEntries} turns into the same bytes.
  */
 final class StateLoader {
   private static final Logger LOG = LoggerFactory.getLogger(StateLoader.class);
@@ -54,19 +54,22 @@ final class StateLoader {
 
   void load(int keyGroup, byte[] key, byte[] value) {
     switch (table.shape) {
-      case VALUE -> table.writeThrough(keyGroup, prefix(keyGroup, key, key.length), value);
+      case VALUE ->
+          table.writeThrough(
+              keyGroup, prefix(keyGroup, key, key.length), Shape.VALUE.fromCanonical(value));
       case QUEUE -> table.writeThrough(keyGroup, split(keyGroup, key, keyGroupBytes), new byte[0]);
       case MAP -> {
         int start = parse(() -> mapKeyStart(key)).orElse(key.length);
         table.writeThrough(keyGroup, split(keyGroup, key, start), value);
       }
       case LIST -> {
-        var prefix = prefix(keyGroup, key, key.length);
+        var elements = new Elements();
         int start = 0;
-        for (int end : parse(() -> elementEnds(value)).orElseGet(() -> possibleEnds(value))) {
-          table.appendThrough(keyGroup, prefix, Arrays.copyOfRange(value, start, end));
+        for (int end : parse(() -> elementEnds(value)).orElse(new int[] {value.length})) {
+          elements.add(Arrays.copyOfRange(value, start, end));
           start = end + 1;
         }
+        table.append(keyGroup, new CacheKey(prefix(keyGroup, key, key.length)), elements);
       }
     }
   }
@@ -94,18 +97,11 @@ final class StateLoader {
     for (var in = new DataInputDeserializer(list); in.available() > 0; ) {
       elements.deserialize(in);
       ends.add(in.getPosition());
-      if (in.available() > 0 && (in.readByte() != LIST_DELIMITER || in.available() == 0)) {
+      if (in.available() > 0 && (in.readByte() != Elements.DELIMITER || in.available() == 0)) {
         throw new IOException("an element does not end where the next one begins");
       }
     }
     return ends.build().toArray();
-  }
-
-  /** No piece between them is larger than an element. */
-  private static int[] possibleEnds(byte[] list) {
-    return IntStream.rangeClosed(0, list.length)
-        .filter(at -> at == list.length || list[at] == LIST_DELIMITER)
-        .toArray();
   }
 
   private byte[] prefix(int keyGroup, byte[] key, int end) {

@@ -28,6 +28,10 @@ public final class Shard {
     return rows.writtenBytes();
   }
 
+  public long epoch() {
+    return partition.epoch();
+  }
+
   public long tailBytes() {
     return partition.tailBytes();
   }

@@ -28,7 +28,7 @@ final class StreamClock {
   }
 
   /** The timestamp of a write to the shard with this index. */
-  long timestamp(int shard, long wallMs) {
+  synchronized long timestamp(int shard, long wallMs) {
     long nanos = System.nanoTime();
     long passedNanos = slackNanos + (nanos - lastNanos);
     long stepMs =

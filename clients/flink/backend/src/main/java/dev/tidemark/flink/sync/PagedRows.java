@@ -30,7 +30,7 @@ final class PagedRows implements RowIterator {
   }
 
   static PagedRows ofList(CachedRows rows, CacheKey prefix) {
-    return new PagedRows(prefix, (range, limit) -> rows.elements(prefix, range, limit, true));
+    return new PagedRows(prefix, (range, limit) -> rows.chunks(prefix, range, limit, true));
   }
 
   @Override

@@ -15,7 +15,8 @@ abstract class SingleRowState<K, N, V> extends SyncState<K, N, V> {
   }
 
   public final V getInternal() {
-    return codec.readValue(Shape.VALUE, getValueSerializer(), query(rows(), prefixToRead()));
+    return codec.readValue(
+        Shape.VALUE, getValueSerializer(), rows().value(prefixToRead(), true).value);
   }
 
   public final void updateInternal(V value) {
@@ -32,7 +33,8 @@ abstract class SingleRowState<K, N, V> extends SyncState<K, N, V> {
 
   @Override
   final byte[] query(CachedRows rows, CacheKey prefix) {
-    return rows.value(prefix, true).value;
+    var value = rows.value(prefix, true).value;
+    return value == null ? null : Shape.VALUE.toCanonical(value);
   }
 
   final void merge(N target, Collection<N> sources, ReduceFunction<V> merger) throws Exception {

@@ -5,7 +5,6 @@ import dev.tidemark.flink.cache.CachedRows;
 import dev.tidemark.flink.rows.Elements;
 import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.table.Catalog;
-import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -34,14 +33,14 @@ final class SyncListState<K, N, E> extends SyncState<K, N, List<E>>
     return list.isEmpty() ? null : list;
   }
 
-  /** Gives all elements at once, or those of a long list one by one. */
+  /** Gives all elements at once, or those of a long list chunk by chunk. */
   private void read(Consumer<Elements> parts) {
     var all = rows().list(prefixToRead(), true);
     if (all != null) {
       parts.accept(all);
     } else {
       PagedRows.ofList(rows(), prefix())
-          .forEachRemaining(it -> parts.accept(Elements.of(it.value)));
+          .forEachRemaining(it -> parts.accept(Elements.ofChunk(it.value)));
     }
   }
 
@@ -94,13 +93,8 @@ final class SyncListState<K, N, E> extends SyncState<K, N, List<E>>
 
   @Override
   byte[] query(CachedRows cached, CacheKey prefix) {
-    var out = new ByteArrayOutputStream();
-    for (var rows = PagedRows.ofList(cached, prefix); rows.hasNext(); ) {
-      out.writeBytes(rows.next().value);
-      if (rows.hasNext()) {
-        out.write(',');
-      }
-    }
-    return out.size() == 0 ? null : out.toByteArray();
+    var all = new Elements();
+    PagedRows.ofList(cached, prefix).forEachRemaining(it -> all.addAll(Elements.ofChunk(it.value)));
+    return all.size() == 0 ? null : all.toCanonical();
   }
 }

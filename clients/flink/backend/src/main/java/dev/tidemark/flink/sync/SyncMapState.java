@@ -64,7 +64,7 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
       var rows = new ArrayList<Row>();
       map.forEach(
           (key, value) -> rows.add(Row.of(rowKey(key), codec.value(Shape.MAP, mapValues, value))));
-      rows.forEach(row -> table.checkSize(row.key, row.value));
+      rows.forEach(row -> table.checkSize(row.key));
       rows.forEach(row -> table.putEntry(keyGroup(), prefix(), row.key, row.value));
     }
   }

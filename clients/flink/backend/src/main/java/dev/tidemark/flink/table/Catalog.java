@@ -2,7 +2,7 @@ package dev.tidemark.flink.table;
 
 import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.rows.Shape;
-import dev.tidemark.flink.store.Stores;
+import dev.tidemark.flink.store.Store;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -28,14 +28,14 @@ public final class Catalog {
   /** The same for timers. */
   public record Queue<T>(StateTable table, TypeSerializer<T> elements) {}
 
-  private final Stores stores;
+  private final Store store;
   private final TtlTimeProvider clock;
   private final Map<Integer, String> namesById = new TreeMap<>();
   private final Map<String, List<Schema>> restored = new HashMap<>();
   private final Map<String, Registered> registered = new HashMap<>();
 
-  public Catalog(Stores stores, TtlTimeProvider clock) {
-    this.stores = stores;
+  public Catalog(Store store, TtlTimeProvider clock) {
+    this.store = store;
     this.clock = clock;
   }
 
@@ -64,18 +64,15 @@ public final class Catalog {
   }
 
   private Schema schema(RegisteredStateMetaInfoBase meta) {
-    return Schema.of(stores.layout.keyGroups(), meta.snapshot());
+    return Schema.of(store.layout.keyGroups(), meta.snapshot());
   }
 
   /** The table that has the rows of one of {@link #schemas}. */
   public StateTable table(Schema schema) {
     var state = registered.get(schema.meta().getName());
-    return state != null ? state.table : tableWithoutExpiry(schema);
-  }
-
-  /** Its writes leave stream time where it is, so no row expires while others are being moved. */
-  private StateTable tableWithoutExpiry(Schema schema) {
-    return new StateTable(schema, stores.get(schema.storeId()), StateTtlConfig.DISABLED, clock);
+    return state != null
+        ? state.table
+        : new StateTable(schema, store, StateTtlConfig.DISABLED, clock);
   }
 
   /** Checks the serializers against those of the state's rows, and migrates the rows if need be. */
@@ -90,12 +87,15 @@ public final class Catalog {
     claimId(name);
     try {
       var table = register(plan.result, ttl);
-      plan.carryOut(this::tableWithoutExpiry, schema(plan.result), clock);
-      table.startExpiry();
+      plan.carryOut(table, clock);
+      // Reads hide what has expired, so the retention only frees the space.
+      boolean cleansUp =
+          table.hasTtl && ttl.isEnabled() && ttl.getCleanupStrategies().inRocksdbCompactFilter();
+      store.setRetention(table.id, cleansUp ? ttl.getTimeToLive().toMillis() : 0);
       return new KeyedState<>(
           table, plan.result.getNamespaceSerializer(), plan.result.getStateSerializer());
     } catch (RuntimeException | Error e) {
-      stores.fail(e);
+      store.fail(e);
       throw e;
     }
   }
@@ -120,12 +120,8 @@ public final class Catalog {
   }
 
   private StateTable register(RegisteredStateMetaInfoBase meta, StateTtlConfig ttl) {
-    var schema = schema(meta);
-    // Reads hide what has expired, so the retention only frees the space.
-    boolean cleansUp =
-        schema.hasTtl() && ttl.isEnabled() && ttl.getCleanupStrategies().inRocksdbCompactFilter();
-    var store = stores.get(schema.storeId(), cleansUp ? ttl.getTimeToLive().toMillis() : 0);
-    var table = new StateTable(schema, store, ttl, clock);
+    store.check();
+    var table = new StateTable(schema(meta), store, ttl, clock);
     restored.remove(meta.getName());
     registered.put(meta.getName(), new Registered(meta, table));
     return table;

@@ -2,7 +2,6 @@ package dev.tidemark.flink.table;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import org.apache.flink.api.common.state.StateDescriptor;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.common.typeutils.base.MapSerializer;
@@ -90,25 +89,14 @@ final class MigrationPlan<N, V> {
   }
 
   /** A crash meanwhile does no harm, since the next attempt opens the checkpoint again. */
-  void carryOut(Function<Schema, StateTable> tables, Schema newSchema, TtlTimeProvider clock) {
-    var target = tables.apply(newSchema);
+  void carryOut(StateTable table, TtlTimeProvider clock) {
     for (var schema : outdated) {
-      var source = tables.apply(schema);
-      var converter =
-          new RowConverter(schema, result.getStateSerializer(), newSchema.hasTtl(), clock);
-      // A state that gains or loses its TTL moves to another store.
-      boolean moves = schema.storeId() != newSchema.storeId();
+      var converter = new RowConverter(schema, result.getStateSerializer(), table.hasTtl, clock);
       for (int keyGroup : schema.keyGroups()) {
-        source
+        table
             .rows(keyGroup)
             .forEachOrdered(
-                row -> {
-                  var value = converter.convert(row.value);
-                  source.writeThrough(keyGroup, row.key, moves ? null : value);
-                  if (moves) {
-                    target.copy(keyGroup, row.key, value);
-                  }
-                });
+                row -> table.writeThrough(keyGroup, row.key, converter.convert(row.value)));
       }
     }
   }

@@ -30,6 +30,10 @@ final class RowConverter {
 
   /** Null if the row is to be deleted: without a TTL, a value state has no row for null. */
   byte[] convert(byte[] row) {
+    return shape.mapItems(row, this::convertItem);
+  }
+
+  private byte[] convertItem(byte[] row) {
     try {
       var value = codec.readValue(shape, from, row);
       if (toTtl && !source.hasTtl()) {

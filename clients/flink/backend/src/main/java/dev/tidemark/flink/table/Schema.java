@@ -1,9 +1,7 @@
 package dev.tidemark.flink.table;
 
 import dev.tidemark.flink.internals.VersionedCalls;
-import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.rows.Shape;
-import dev.tidemark.flink.store.StoreNames;
 import org.apache.flink.api.common.typeutils.CompositeTypeSerializerSnapshot;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.common.typeutils.TypeSerializerSchemaCompatibility;
@@ -17,7 +15,7 @@ import org.apache.flink.runtime.state.ttl.TtlStateFactory;
  * The serializers that wrote a state's rows in some key groups. Subtasks migrate a state only when
  * they register it, so after a rescale one subtask may have several schemas of it.
  *
- * @param hasTtl each value starts with the time of its write, and the state has a store of its own
+ * @param hasTtl each value starts with the time of its write
  * @param isUnparsed the rows are pieces of a savepoint's entries that could not be read. Only
  *     another savepoint can use them.
  */
@@ -49,10 +47,6 @@ public record Schema(
   private static TypeSerializerSnapshot<?> stateSerializer(StateMetaInfoSnapshot meta) {
     return meta.getTypeSerializerSnapshot(
         StateMetaInfoSnapshot.CommonSerializerKeys.VALUE_SERIALIZER);
-  }
-
-  public int storeId() {
-    return hasTtl ? RowKeys.stateId(meta.getName()) : StoreNames.MAIN;
   }
 
   /** Of the whole state's serializer, or of a queue's elements. */

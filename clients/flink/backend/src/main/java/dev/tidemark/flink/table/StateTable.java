@@ -1,6 +1,7 @@
 package dev.tidemark.flink.table;
 
 import dev.tidemark.client.Failure;
+import dev.tidemark.client.Range;
 import dev.tidemark.client.RecordPacker;
 import dev.tidemark.client.Row;
 import dev.tidemark.flink.cache.CacheKey;
@@ -12,7 +13,6 @@ import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.store.Shard;
 import dev.tidemark.flink.store.Store;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -26,21 +26,25 @@ public final class StateTable {
   public final String name;
   public final int id;
   public final Shape shape;
+
+  /** Whether each value starts with the time of its write. */
+  final boolean hasTtl;
+
   private final Store store;
   private final StateTtlConfig ttl;
-
-  /** Null unless its rows are in a store that may have a retention. */
   private final TtlTimeProvider clock;
-
-  private boolean expires;
 
   StateTable(Schema schema, Store store, StateTtlConfig ttl, TtlTimeProvider clock) {
     name = schema.meta().getName();
     id = RowKeys.stateId(name);
     shape = Shape.of(schema.meta());
+    hasTtl = schema.hasTtl();
     this.store = store;
     this.ttl = ttl;
-    this.clock = schema.hasTtl() ? clock : null;
+    this.clock = clock;
+    if (hasTtl) {
+      store.startClock(now());
+    }
   }
 
   public Shard shard(int keyGroup) {
@@ -51,20 +55,12 @@ public final class StateTable {
     return ttl;
   }
 
-  /** From now on, writes move the stream time by which nodes drop expired rows. */
-  void startExpiry() {
-    if (clock != null && ttl.isEnabled()) {
-      store.startClock(now());
-      expires = true;
-    }
-  }
-
   /** The time that a value with a TTL carries. Without a TTL it stays 0. */
   public long now() {
-    return clock == null ? 0 : clock.currentTimestamp();
+    return hasTtl ? clock.currentTimestamp() : 0;
   }
 
-  /** Whether the row with this value has outlived the TTL. */
+  /** Whether a row's value, or one element of a list, has outlived the TTL. */
   public boolean hasExpired(byte[] value) {
     return ttl.isEnabled()
         && (shape.isNull(value)
@@ -80,13 +76,13 @@ public final class StateTable {
   }
 
   private long timestamp(int keyGroup) {
-    return expires ? store.timestamp(keyGroup, now()) : 0;
+    return hasTtl ? store.timestamp(keyGroup, now()) : 0;
   }
 
   /** For a state with one row for each key and namespace. A null value deletes. */
   public void putValue(int keyGroup, CacheKey key, byte[] value) {
-    checkSize(key.bytes, value);
-    cached(keyGroup).putValue(key, value, timestamp(keyGroup));
+    checkSize(key.bytes.length);
+    cached(keyGroup).putValue(key, value, hasTtl, timestamp(keyGroup));
   }
 
   /** For a map or a queue of timers. A null value deletes. */
@@ -119,21 +115,15 @@ public final class StateTable {
     cached(keyGroup).writeThrough(row.key, row.value, timestamp(keyGroup));
   }
 
-  /** The same for an element at the end of a list. */
-  public void appendThrough(int keyGroup, byte[] prefix, byte[] value) {
-    checkSize(prefix.length + Long.BYTES, value.length);
-    cached(keyGroup).appendThrough(prefix, value, timestamp(keyGroup));
-  }
-
-  /** Throws unless a row can hold them. A call checks all its rows before it writes any. */
-  public void checkSize(byte[] key, byte[] value) {
-    checkedRow(key, value);
+  /** Throws unless a row can have this key. A call checks all its rows before it writes any. */
+  public void checkSize(byte[] key) {
+    checkSize((shape == Shape.MAP ? LongMapKeys.storedKey(key) : key).length);
   }
 
   /** The same for a list's rows. */
   public void checkSize(CacheKey prefix, Elements elements) {
     if (elements.size() > 0) {
-      checkSize(prefix.bytes.length + Long.BYTES, elements.longest());
+      checkSize(prefix.bytes.length + Long.BYTES);
     }
   }
 
@@ -143,13 +133,13 @@ public final class StateTable {
         shape == Shape.MAP
             ? Row.of(LongMapKeys.storedKey(key), LongMapKeys.storedValue(key, value))
             : Row.of(key, value);
-    checkSize(row.key.length, row.value == null ? 0 : row.value.length);
+    checkSize(row.key.length);
     return row;
   }
 
-  private void checkSize(int keyBytes, int valueBytes) {
+  private void checkSize(int keyBytes) {
     try {
-      RecordPacker.check(keyBytes, valueBytes);
+      RecordPacker.check(keyBytes, 0);
     } catch (Failure e) {
       throw new FlinkRuntimeException(
           "could not write the state " + name + ": " + e.getMessage(), e);
@@ -157,19 +147,36 @@ public final class StateTable {
   }
 
   /** Adds a row of another partition, whose offsets mean nothing here. Rows must come in order. */
-  public void copy(int keyGroup, byte[] key, byte[] value) {
+  public void copy(int keyGroup, Row row) {
     if (shape == Shape.LIST) {
-      appendThrough(keyGroup, Arrays.copyOf(key, RowKeys.suffixStart(key)), value);
+      append(keyGroup, new CacheKey(RowKeys.prefixOf(row.key)), Elements.ofChunk(row.value));
     } else {
-      writeThrough(keyGroup, key, value);
+      writeThrough(keyGroup, row.key, row.value);
     }
   }
 
   /** All its rows in a key group, read past the cache. The caller may write meanwhile. */
   public Stream<Row> rows(int keyGroup) {
-    var pages = cached(keyGroup).flushed().pages(RowKeys.range(keyGroup, id));
+    return storedRows(keyGroup).map(cached(keyGroup)::whole).map(shape::expand);
+  }
+
+  /** The key of each of its values, lists or maps in a key group. */
+  public Stream<byte[]> prefixes(int keyGroup) {
+    return storedRows(keyGroup)
+        .map(row -> new CacheKey(RowKeys.prefixOf(row.key)))
+        .distinct()
+        .map(prefix -> prefix.bytes);
+  }
+
+  /** A state's rows lie among those of the others, so this reads them all. */
+  private Stream<Row> storedRows(int keyGroup) {
+    var range =
+        shape == Shape.QUEUE
+            ? Range.prefix(RowKeys.queuePrefix(keyGroup, id))
+            : RowKeys.states(keyGroup);
+    var pages = cached(keyGroup).flushed().pages(range);
     return Stream.iterate(pages.next(), Objects::nonNull, last -> pages.next())
         .flatMap(List::stream)
-        .map(shape::expand);
+        .filter(row -> RowKeys.stateId(row.key) == id);
   }
 }

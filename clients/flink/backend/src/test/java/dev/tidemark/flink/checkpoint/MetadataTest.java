@@ -1,13 +1,13 @@
 package dev.tidemark.flink.checkpoint;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.store.StoreNames;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
 import org.apache.flink.api.common.typeutils.base.LongSerializer;
 import org.apache.flink.core.memory.DataInputDeserializer;
 import org.apache.flink.runtime.state.KeyGroupRange;
@@ -22,7 +22,7 @@ class MetadataTest {
     var schema = metadata.schemas().get(0);
     assertEquals(new StoreNames("fraud", "score"), metadata.names());
     assertEquals(4, metadata.layout().groupsPerShard());
-    assertEquals(Map.of(StoreNames.MAIN, 0L, schema.storeId(), 60_000L), metadata.retentionsMs());
+    assertTrue(metadata.hasOldRows() && schema.hasTtl());
     assertEquals(new SnapshotIds(77), metadata.owner());
     assertEquals(KeyGroupRange.of(8, 15), schema.keyGroups());
     assertEquals("count", schema.meta().getName());

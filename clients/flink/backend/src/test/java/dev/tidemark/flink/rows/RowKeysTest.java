@@ -2,10 +2,8 @@ package dev.tidemark.flink.rows;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.tidemark.client.Prefix;
 import java.util.HexFormat;
 import java.util.Random;
 import org.apache.flink.api.common.typeutils.base.IntSerializer;
@@ -20,18 +18,30 @@ class RowKeysTest {
   @Test
   void theStoredLayoutDoesNotChange() {
     int id = RowKeys.stateId("count");
-    var header = "02 2e c9 b5 c5 72 ";
+    var group = "02 2e ";
+    var ending = "00 01 c9 b5 c5 72";
     var values =
         new KeyCodec<>(id, Shape.VALUE, IntSerializer.INSTANCE, VoidNamespaceSerializer.INSTANCE);
     assertEquals(
-        header + "00 00 02 01 02 00",
+        group + "00 00 02 01 02 00 " + ending,
         HEX.formatHex(values.prefix(300, 0x0102, VoidNamespace.INSTANCE)));
     var lists =
         new KeyCodec<>(id, Shape.LIST, StringSerializer.INSTANCE, StringSerializer.INSTANCE);
     assertEquals(
-        header + "02 6b 02 02 6e 02 00 01 00 00 00 00 00 00 00 07",
+        group + "02 6b 02 02 6e 02 " + ending + " 00 00 00 00 00 00 00 07",
         HEX.formatHex(RowKeys.withOffset(lists.prefix(300, "k", "n"), 7)));
-    assertEquals(header + "00 01", HEX.formatHex(RowKeys.queuePrefix(300, id)));
+    assertEquals("fe " + group + ending, HEX.formatHex(RowKeys.queuePrefix(300, id)));
+    var map = RowKeys.prefix(300, id, Shape.MAP, new byte[] {7}, 0, 1);
+    assertEquals(group + "07 c5 76 " + ending, HEX.formatHex(map));
+    assertEquals(
+        "ff f9 ba 26 19 88 bc 70 42 c1 4f 3d ee 29 db 56 88 0a a6 40 3a 7e d9 39 d6 2a 9c 71 32 36 8e c4 14 "
+            + ending,
+        HEX.formatHex(RowKeys.piecesPrefix(map)));
+
+    var elements = Elements.of(new byte[] {8, 9});
+    elements.add(new byte[130]);
+    assertEquals("00 02 02 82 01 08 09 00", HEX.formatHex(elements.chunk(0, 2), 0, 8));
+    assertEquals("04 00 02 00 00", HEX.formatHex(LargeValues.head(new byte[1 << 17])));
   }
 
   @Test
@@ -45,13 +55,14 @@ class RowKeysTest {
       int keyGroup = random.nextInt(1 << 15);
       int id = RowKeys.stateId("state " + round);
       var value = RowKeys.prefix(keyGroup, id, Shape.VALUE, bytes, 0, bytes.length);
-      assertFalse(Prefix.escaped(value).isClosed());
+      assertEquals(value.length, RowKeys.suffixStart(value));
       assertArrayEquals(bytes, RowKeys.keyAndNamespace(value, Shape.VALUE));
       var prefix = RowKeys.prefix(keyGroup, id, Shape.MAP, bytes, 0, bytes.length);
       var entry = RowKeys.withSuffix(prefix, bytes, 0, bytes.length);
       assertEquals(prefix.length, RowKeys.suffixStart(entry));
       assertArrayEquals(bytes, RowKeys.keyAndNamespace(entry, Shape.MAP));
-      assertTrue(RowKeys.range(keyGroup, id).contains(entry));
+      assertEquals(id, RowKeys.stateId(entry));
+      assertTrue(RowKeys.states(keyGroup).contains(entry));
     }
   }
 }
