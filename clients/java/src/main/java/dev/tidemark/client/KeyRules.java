@@ -12,6 +12,7 @@ import java.util.stream.Stream;
  */
 public final class KeyRules {
   private static final int TAG_BYTES = Integer.BYTES;
+  private static final long NO_TAG = -1;
 
   /** In place of a stream time: no row has expired. */
   public static final long NEVER = -1;
@@ -67,7 +68,7 @@ public final class KeyRules {
   }
 
   synchronized void addMember(int tag, long ms) {
-    long earlierMs = retentionMsOf(tag);
+    long earlierMs = retentionMsOf(Integer.toUnsignedLong(tag));
     if (earlierMs == 0 && ms != 0) {
       var member = Wire.Member.newBuilder().setTag(tag).setRetentionMs(ms).build();
       members = Stream.concat(members.stream(), Stream.of(member)).toList();
@@ -78,9 +79,9 @@ public final class KeyRules {
     }
   }
 
-  private long retentionMsOf(int tag) {
+  private long retentionMsOf(long tag) {
     for (var member : members) {
-      if (member.getTag() == tag) {
+      if (Integer.toUnsignedLong(member.getTag()) == tag) {
         return member.getRetentionMs();
       }
     }
@@ -89,10 +90,15 @@ public final class KeyRules {
 
   /** That of the row of {@code key}. */
   public long retentionMsOf(byte[] key) {
-    int closed = members.isEmpty() ? 0 : Prefix.closedLength(key);
+    return members.isEmpty() ? retentionMs : retentionMsOf(memberOf(key));
+  }
+
+  /** The unsigned tag of {@code key}. It is the same for all keys of a store that is no family. */
+  public long memberOf(byte[] key) {
+    int closed = isFamily ? Prefix.closedLength(key) : 0;
     return closed == 0 || closed + TAG_BYTES > key.length
-        ? retentionMs
-        : retentionMsOf(ByteBuffer.wrap(key).getInt(closed));
+        ? NO_TAG
+        : Integer.toUnsignedLong(ByteBuffer.wrap(key).getInt(closed));
   }
 
   /** At stream time {@code time}, all rows that were written up to the result are gone. */

@@ -102,14 +102,19 @@ public final class Partition implements RowReader, AutoCloseable {
     prefetchAll(prefixes.stream().map(Wanted::prefix).toList());
   }
 
-  /** The same for single rows and prefixes. Neighbours in the list may share a node's disk read. */
-  public void prefetchAll(List<Wanted> wanted) {
+  /**
+   * The same for single rows and prefixes. Neighbours in the list may share a node's disk read. In
+   * a family it returns what {@link #peek(byte[])} would for each single row. Others are null.
+   */
+  public Row[] prefetchAll(List<Wanted> wanted) {
+    var known = new Row[wanted.size()];
     try {
-      reader.prefetch(wanted);
+      reader.prefetch(wanted, known);
     } catch (Failure lost) {
       // The temporary file has failed, and so has the ownership. The next read says so.
     }
     state.settle();
+    return known;
   }
 
   /** How many keys or prefixes can wait in the cache for their reads, at their recent size. */

@@ -37,12 +37,19 @@ import org.apache.flink.runtime.testutils.InMemoryReporter;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.co.RichCoMapFunction;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
+import org.apache.flink.streaming.api.windowing.assigners.EventTimeSessionWindows;
 import org.apache.flink.streaming.api.windowing.assigners.SlidingEventTimeWindows;
+import org.apache.flink.streaming.api.windowing.assigners.WindowAssigner;
+import org.apache.flink.streaming.api.windowing.windows.TimeWindow;
+import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
+import org.apache.flink.types.Row;
+import org.apache.flink.types.RowKind;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A real job, whose state is several times its memory. Each key comes twice. */
@@ -144,16 +151,24 @@ class SyncPrefetchTest implements FlushesReleases {
 
   @Test
   void norDoThoseOfASlidingWindow() throws Exception {
-    int panes = 4;
+    sumPairs(SlidingEventTimeWindows.of(Duration.ofDays(4), Duration.ofDays(1)), 4);
+  }
+
+  @Test
+  void norThoseOfASession() throws Exception {
+    sumPairs(EventTimeSessionWindows.withGap(Duration.ofDays(1)), 1);
+  }
+
+  private void sumPairs(WindowAssigner<Object, TimeWindow> windows, int panes) throws Exception {
     var env = new StreamExecutionEnvironment(newJob()).setParallelism(1);
     env.fromSequence(0, 2 * KEYS - 1)
-        .map(number -> Tuple3.of(key(number), 1, new byte[300]))
+        .map(number -> Tuple3.of(key(number), 1, new byte[1200 / panes]))
         .returns(Types.TUPLE(Types.LONG, Types.INT, Types.PRIMITIVE_ARRAY(Types.BYTE)))
         .assignTimestampsAndWatermarks(
             WatermarkStrategy.<Tuple3<Long, Integer, byte[]>>noWatermarks()
-                .withTimestampAssigner((event, none) -> 0))
+                .withTimestampAssigner((event, none) -> event.f0 >>> 48))
         .keyBy(event -> event.f0, Types.LONG)
-        .window(SlidingEventTimeWindows.of(Duration.ofDays(panes), Duration.ofDays(1)))
+        .window(windows)
         .sum(1)
         .filter(new CountsPairs())
         .sinkTo(new DiscardingSink<>());
@@ -168,6 +183,50 @@ class SyncPrefetchTest implements FlushesReleases {
     @Override
     public boolean filter(Tuple3<Long, Integer, byte[]> sum) {
       getRuntimeContext().getLongCounter("found").add(sum.f1 == 2 ? 1 : 0);
+      return false;
+    }
+  }
+
+  /** The first two have a few keys with large maps, of which each record needs one row. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "false | 20000 | SELECT CAST(CHAR_LENGTH(p.note) / 960 AS BIGINT) FROM p JOIN (SELECT k FROM p WHERE n = 59999) b ON p.k = b.k",
+        "false | 30000 | SELECT COUNT(*) - COUNT(DISTINCT note) FROM p GROUP BY k",
+        "true | 60000 | SELECT COUNT(*) FROM p GROUP BY note"
+      })
+  void norThoseOfAJoinADistinctCountOrAMiniBatch(boolean hasMiniBatch, long sum, String query)
+      throws Exception {
+    var env = new StreamExecutionEnvironment(newJob()).setParallelism(1);
+    var tables = StreamTableEnvironment.create(env);
+    tables
+        .getConfig()
+        .set("table.exec.mini-batch.enabled", String.valueOf(hasMiniBatch))
+        .set("table.exec.mini-batch.allow-latency", "1 h")
+        .set("table.exec.mini-batch.size", "1000")
+        .set("table.optimizer.agg-phase-strategy", "ONE_PHASE");
+    tables.createTemporaryView("numbers", env.fromSequence(0, 2 * KEYS - 1));
+    tables.executeSql(
+        "CREATE VIEW p AS SELECT f0 AS n, MOD(f0, 3) AS k, REPEAT(MD5(CAST(MOD(f0, %d) AS STRING)), 30) AS note FROM numbers"
+            .formatted(KEYS));
+    tables
+        .toChangelogStream(tables.sqlQuery(query))
+        .filter(new Sums())
+        .sinkTo(new DiscardingSink<>());
+    var result = flink.executeJobBlocking(env.getStreamGraph().getJobGraph());
+    assertEquals(sum, result.<Long>getAccumulatorResult("found"));
+    assertFewReadsHaveWaited(result.getJobID());
+  }
+
+  /** Of a changelog's first column. */
+  private static final class Sums extends RichFilterFunction<Row> {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public boolean filter(Row row) {
+      long sign = row.getKind() == RowKind.UPDATE_BEFORE ? -1 : 1;
+      getRuntimeContext().getLongCounter("found").add(sign * row.<Long>getFieldAs(0));
       return false;
     }
   }

@@ -124,7 +124,7 @@ public final class CacheFill {
   /** Caches a key's present row, and returns it. */
   Row learn(Row row) {
     cache.learn(row, isPrefetch);
-    reader.keyFilter.noteAnswer(row.value == null);
+    reader.keyFilter.noteAnswer(row.key, row.value == null);
     return row;
   }
 
@@ -139,7 +139,7 @@ public final class CacheFill {
   /** Caches what {@link #layOver} has made of {@code page}, and returns it. */
   Slice learn(Scan scan, PackedAnswer.Result page, Slice present) {
     if (owner.rules.declaredPrefix(scan.range) != null) {
-      reader.prefixFilter.noteAnswer(present.rows().isEmpty());
+      reader.prefixFilter.noteAnswer(scan.range.start(), present.rows().isEmpty());
     }
     boolean isQueue = scan.continues && scan.prefix == null;
     long aheadBytes = isQueue ? owner.memory.queueAheadBytes() : MAX_READ_AHEAD_BYTES;

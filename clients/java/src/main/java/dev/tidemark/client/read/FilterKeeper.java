@@ -19,6 +19,8 @@ import dev.tidemark.client.filter.KeyFilter;
 import dev.tidemark.client.route.Router;
 import dev.tidemark.client.state.PartitionState;
 import dev.tidemark.client.transport.CallError;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -44,10 +46,16 @@ public final class FilterKeeper {
   /** It is loading, has a filter, or is pausing after a failure. */
   private boolean isBusy;
 
-  /** Of a node's latest answers: how many, and how many of them had no row. */
-  private int answers;
+  /** Of a node's latest answers for one member of a family, or for a store. */
+  private static final class Sample {
+    int answers;
+    int emptyAnswers;
 
-  private int emptyAnswers;
+    /** Most have been empty, since the filter was last given up. */
+    boolean wantsFilter;
+  }
+
+  private final Map<Long, Sample> samples = new HashMap<>();
 
   /** Since the last review. */
   private long probes;
@@ -72,15 +80,16 @@ public final class FilterKeeper {
     return filter.isWhole();
   }
 
-  /** Whether most reads have found nothing, even if there is no room for a filter. */
-  boolean isWanted() {
-    return isBusy;
+  /** Whether most reads of the key's member have found nothing, even if no filter has room. */
+  boolean isWanted(byte[] key) {
+    var sample = samples.get(owner.rules.memberOf(key));
+    return sample != null && sample.wantsFilter;
   }
 
-  /** See {@link KeyFilter#excludes}. */
+  /** See {@link KeyFilter#excludes}. Members that do not want it do not count against it. */
   boolean excludes(Prefix key, long dead) {
     boolean isAbsent = filter.excludes(key, dead);
-    probes++;
+    probes += isAbsent || isWanted(key.key) ? 1 : 0;
     hits += isAbsent ? 1 : 0;
     return isAbsent;
   }
@@ -88,18 +97,25 @@ public final class FilterKeeper {
   /**
    * A node has answered a read. A filter is loaded once three quarters of a sample found nothing.
    */
-  void noteAnswer(boolean isEmpty) {
-    if (isBusy) {
+  void noteAnswer(byte[] key, boolean isEmpty) {
+    var sample = samples.computeIfAbsent(owner.rules.memberOf(key), member -> new Sample());
+    if (sample.wantsFilter) {
       return;
     }
-    emptyAnswers += isEmpty ? 1 : 0;
-    if (++answers == FILTER_SAMPLE) {
-      isBusy = 4 * emptyAnswers >= 3 * answers;
-      answers = emptyAnswers = 0;
-      if (isBusy) {
+    sample.emptyAnswers += isEmpty ? 1 : 0;
+    if (++sample.answers == FILTER_SAMPLE) {
+      sample.wantsFilter = 4 * sample.emptyAnswers >= 3 * sample.answers;
+      sample.answers = sample.emptyAnswers = 0;
+      if (sample.wantsFilter && !isBusy) {
+        isBusy = true;
         after(NOW, none -> list());
       }
     }
+  }
+
+  private void startOver() {
+    isBusy = false;
+    samples.clear();
   }
 
   /** Goes on with {@code next}, under the lock, once {@code event} has succeeded. */
@@ -123,7 +139,7 @@ public final class FilterKeeper {
       LOG.debug("{} goes on without a filter: {}", owner, failure.getMessage());
       filter.clear();
       probes = hits = ticks = lists = 0;
-      after(owner.clock.after(pauseNanos), none -> isBusy = false);
+      after(owner.clock.after(pauseNanos), none -> startOver());
       pauseNanos = Math.min(2 * pauseNanos, MAX_FILTER_PAUSE_NANOS);
     }
   }

@@ -112,11 +112,11 @@ public final class PartitionReader {
     if (row != null) {
       return row;
     }
-    if (!rules.standsAlone(prefix) && !(rules.isFamily && expectsAbsence())) {
+    if (!rules.standsAlone(prefix) && !(rules.isFamily && expectsAbsence(key))) {
       // As a range, so that the prefix's later keys become known too.
       var rows = fetchPage(new Range(key, Range.after(key)), false, 1, prefix, false).rows();
       synchronized (owner) {
-        keyFilter.noteAnswer(rows.isEmpty());
+        keyFilter.noteAnswer(key, rows.isEmpty());
       }
       return rows.isEmpty() ? Row.ABSENT : rows.get(0);
     }
@@ -135,10 +135,13 @@ public final class PartitionReader {
     return own != null || rules.standsAlone(prefix) ? own : comingPrefixes.get(prefix);
   }
 
-  /** Whether most gets find nothing. A node answers those by its filters, but not a range. */
-  private boolean expectsAbsence() {
+  /**
+   * Whether most gets of this key's member find nothing. A node answers those by its filters, but
+   * not a range.
+   */
+  private boolean expectsAbsence(byte[] key) {
     synchronized (owner) {
-      return keyFilter.isWanted();
+      return keyFilter.isWanted(key);
     }
   }
 
@@ -339,10 +342,11 @@ public final class PartitionReader {
   /** The key, and the rows that follow it within its prefix. */
   public Wanted wantedFrom(byte[] key) {
     var prefix = rules.prefix(key);
-    return new Wanted(key, prefix, rules.isSingle(prefix));
+    return new Wanted(key, prefix, rules.isSingle(prefix), 0);
   }
 
-  public void prefetch(List<Wanted> starts) {
+  /** Fills in the {@code known} rows of those that are single keys. */
+  public void prefetch(List<Wanted> starts, Row[] known) {
     int most = keysPerRequest();
     int cached = 0;
     for (int next = 0, piece = Math.min(FIRST_PREFETCH_KEYS, most); next < starts.size(); ) {
@@ -354,7 +358,10 @@ public final class PartitionReader {
           boolean isKey = starts.get(next).isKey();
           var coming = isKey ? comingKeys : comingPrefixes;
           boolean isNew = RecordPacker.fits(start) && !coming.containsKey(prefix);
-          if (isNew && (isKey ? addKey(prefetch, start) : addPrefix(prefetch, start, prefix))) {
+          if (isNew
+              && (isKey
+                  ? addKey(prefetch, start, known, next)
+                  : addPrefix(prefetch, starts.get(next)))) {
             coming.put(prefix, prefetch);
             prefetch.prefixes.add(prefix);
           } else if (isNew) {
@@ -413,24 +420,31 @@ public final class PartitionReader {
     counters.waitNanos.add(owner.clock.nanos() - started);
   }
 
-  /** Returns false if there is nothing to ask for. */
-  private boolean addKey(Prefetch prefetch, byte[] key) {
+  /** Returns false if there is nothing to ask for. The row is then {@code known} at that place. */
+  private boolean addKey(Prefetch prefetch, byte[] key, Row[] known, int at) {
     // This also caches a write, which the floor may pass before its key is read.
-    if (cache.expect(key) || cache.peek(() -> knownRow(key)) != null) {
+    if (!rules.isFamily && cache.expect(key)) {
       return false;
     }
-    prefetch.fill.addKey(key);
-    return true;
+    var row = cache.peek(() -> knownRow(key));
+    if (row == null) {
+      prefetch.fill.addKey(key);
+    } else {
+      known[at] = rules.isLive(row, overlay.time) ? row : Row.ABSENT;
+    }
+    return row == null;
   }
 
-  /** The same for the rows from {@code start} on that reads of its prefix are likely to need. */
-  private boolean addPrefix(Prefetch prefetch, byte[] start, Prefix prefix) {
+  /** Asks for the rows that reads are likely to need. Returns false if all are known. */
+  private boolean addPrefix(Prefetch prefetch, Wanted wanted) {
+    var start = wanted.start();
+    var prefix = wanted.prefix();
     var end = prefetchEnd(prefix);
     if (end == null) {
       return false;
     }
     depth.notePrefetch(start, prefix);
-    var plan = depth.plan();
+    var plan = wanted.rows() == 0 ? depth.plan() : new PrefetchDepth.Plan(false, wanted.rows());
     var known = cache.peek(() -> cache.count(new Range(start, end), plan.reverse(), plan.rows()));
     if (known.rest() == null || cache.peek(() -> isFilteredOut(known.rest()))) {
       return false;

@@ -94,8 +94,12 @@ final class CallHandler<K, N> implements StateRequestHandler {
         RecordsInFlight.holdsKey(context())
             ? executor.call(operation)
             : records.controller.handleRequestSync(state, StateRequestType.CUSTOMIZED, operation);
-    if (rows.isWorthPrefetching(type, result)) {
-      prefetched.noteRead(records.calls(context()).key, namespace);
+    var key = records.calls(context()).key;
+    if (type == StateRequestType.MAP_GET || type == StateRequestType.MAP_CONTAINS) {
+      boolean isFound = type == StateRequestType.MAP_GET ? result != null : (Boolean) result;
+      prefetched.noteLookup(key, namespace, rows.entryKey(prefix(namespace), argument), isFound);
+    } else if (rows.isWorthPrefetching(type)) {
+      prefetched.noteRead(key, namespace);
     }
     return result;
   }

@@ -86,11 +86,9 @@ final class RowOperations {
     };
   }
 
-  /** Absent map keys are left to the filter, or a set of ids would be fetched whole for each. */
-  boolean isWorthPrefetching(StateRequestType type, Object result) {
+  /** For any call but a lookup in a map. */
+  boolean isWorthPrefetching(StateRequestType type) {
     return switch (type) {
-      case MAP_GET -> result != null;
-      case MAP_CONTAINS -> (Boolean) result;
       case CLEAR -> table.shape != Shape.VALUE;
       case LIST_UPDATE, CUSTOMIZED -> true;
       default -> !writes(type);
@@ -100,6 +98,10 @@ final class RowOperations {
   /** A blocking call stores a null value in a map, as on RocksDB. */
   static Object keepNull(Object value) {
     return value == null ? STORED_NULL : value;
+  }
+
+  byte[] entryKey(byte[] prefix, Object mapKey) {
+    return codec.key(prefix, mapKeys, mapKey);
   }
 
   private Object stored(Object argument) {
@@ -171,7 +173,7 @@ final class RowOperations {
     }
 
     private byte[] rowKey(Object mapKey) {
-      return codec.key(prefix.bytes, mapKeys, mapKey);
+      return entryKey(prefix.bytes, mapKey);
     }
 
     private Step getValue(Function<byte[], Object> result) {

@@ -6,7 +6,9 @@ import dev.tidemark.client.ReadBatch;
 import dev.tidemark.client.Row;
 import dev.tidemark.client.Wanted;
 import dev.tidemark.flink.rows.Elements;
+import dev.tidemark.flink.rows.LargeValues;
 import dev.tidemark.flink.rows.RowKeys;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -26,6 +28,9 @@ import java.util.function.Consumer;
 public final class CachedRows {
   /** A list with more stored rows is not loaded into the cache. */
   private static final int MAX_LOADED_CHUNKS = 4096;
+
+  /** The most rows that are prefetched of all a key's namespaces. */
+  private static final int MAX_KEY_ROWS = 64;
 
   final RemoteRows remote;
   final Payoff payoff;
@@ -123,9 +128,7 @@ public final class CachedRows {
       var row = fetch(key, mayWait);
       if (row != null) {
         map = slot(prefix, MapSlot::new);
-        if (row.value != null) {
-          map.learn(wanted, row.value);
-        }
+        map.learn(wanted, row.value);
         cache.settle(map);
       }
       return row;
@@ -329,29 +332,66 @@ public final class CachedRows {
     return remote.partition;
   }
 
-  /** Starts to fetch those of these values, lists and maps that the cache cannot answer. */
-  public void prefetch(List<CacheKey> prefixes, boolean areValues) {
-    List<Wanted> lacking;
+  /**
+   * Starts to fetch what the cache cannot answer of these. It takes in the single rows that the
+   * partition knows, so that their reads need not ask that again.
+   */
+  public void prefetch(List<Hint> hints) {
     synchronized (cache) {
-      lacking =
-          prefixes.stream()
-              .filter(it -> !isWhole(it))
-              .map(it -> areValues ? Wanted.key(it.bytes) : Wanted.prefix(it.bytes))
-              .toList();
-    }
-    if (!lacking.isEmpty()) {
-      remote.partition.prefetchAll(lacking);
+      var lacking = new ArrayList<Hint>();
+      var wanted = new ArrayList<Wanted>();
+      for (var hint : hints) {
+        if (!isCached(hint)) {
+          lacking.add(hint);
+          wanted.add(wanted(hint));
+        }
+      }
+      var known = wanted.isEmpty() ? new Row[0] : remote.partition.prefetchAll(wanted);
+      for (int at = 0; at < known.length; at++) {
+        if (known[at] != null && LargeValues.piecesOf(known[at].value) == 0) {
+          learn(lacking.get(at), known[at].value);
+        }
+      }
+      cache.makeRoom();
     }
   }
 
-  /** One that is whole is about to be read, so it must not be the next to go. */
-  private boolean isWhole(CacheKey prefix) {
-    var slot = slots.get(prefix);
-    if (slot == null || !slot.isWhole()) {
-      return false;
+  /** What is cached is about to be read, so it must not be the next to go. */
+  private boolean isCached(Hint hint) {
+    var slot = hint.kind() == Hint.Kind.KEY ? null : slots.get(hint.prefix());
+    boolean isCached =
+        slot != null
+            && (slot.isWhole()
+                || (hint.entry() != null && ((MapSlot) slot).keepForRead(hint.entry())));
+    if (isCached) {
+      slot.keepForRead();
     }
-    slot.credit = (byte) Math.max(slot.credit, 1);
-    return true;
+    return isCached;
+  }
+
+  private static Wanted wanted(Hint hint) {
+    return switch (hint.kind()) {
+      case VALUE -> Wanted.key(hint.prefix().bytes);
+      case ENTRY -> Wanted.key(hint.entry().bytes);
+      case COLLECTION -> Wanted.prefix(hint.prefix().bytes);
+      case KEY -> Wanted.firstRows(hint.prefix().bytes, MAX_KEY_ROWS);
+    };
+  }
+
+  /** Nothing has been written or evicted since {@link #isCached} said no. */
+  private void learn(Hint hint, byte[] stored) {
+    Slot slot;
+    if (hint.kind() == Hint.Kind.VALUE) {
+      var value = slot(hint.prefix(), ValueSlot::new);
+      value.learn(stored);
+      slot = value;
+    } else {
+      var map = slot(hint.prefix(), MapSlot::new);
+      map.learn(hint.entry(), stored);
+      map.keepForRead(hint.entry());
+      slot = map;
+    }
+    cache.count(slot);
   }
 
   /** See {@link Partition#prefetchRoom}. */

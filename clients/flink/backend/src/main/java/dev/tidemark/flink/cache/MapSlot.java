@@ -30,7 +30,7 @@ final class MapSlot extends Slot {
   private static final int CLEAN = -1;
 
   static final class Entry extends CacheKey {
-    /** Null for a delete, which is kept only until it has been flushed. */
+    /** Null for a key that a lookup has not found, or for a delete until it has been flushed. */
     byte[] value;
 
     /** False if the partition is known to have no row. A delete then need not reach it. */
@@ -101,10 +101,21 @@ final class MapSlot extends Slot {
     return presentEntries > 0;
   }
 
-  /** Takes in a row of the partition, unless it has an entry for that. */
+  /**
+   * Returns whether it has an entry for the key, which then outlasts the next {@link #dropUnused}.
+   */
+  boolean keepForRead(CacheKey key) {
+    var entry = entries.get(key);
+    if (entry != null) {
+      entry.isUsed = true;
+    }
+    return entry != null;
+  }
+
+  /** Takes in a row of the partition, or null for none, unless it has an entry for that. */
   void learn(CacheKey key, byte[] stored) {
     if (!entries.containsKey(key)) {
-      setValue(add(key, true), stored);
+      setValue(add(key, stored != null), stored);
     }
   }
 

@@ -52,6 +52,10 @@ abstract class Slot extends CacheKey {
     }
   }
 
+  final void keepForRead() {
+    credit = (byte) Math.max(credit, 1);
+  }
+
   /** For each read and write. */
   void noteAccess() {
     usedAt = home.payoff.noteUse(usedAt, countedBytes);

@@ -73,7 +73,7 @@ public final class WriteBackCache implements AutoCloseable {
     count(slot);
   }
 
-  private void count(Slot slot) {
+  void count(Slot slot) {
     long bytes = slot.sizeBytes();
     sizeBytes += bytes - slot.countedBytes;
     payoff.noteEntered(Math.max(0, bytes - slot.countedBytes));
@@ -102,6 +102,18 @@ public final class WriteBackCache implements AutoCloseable {
   /** Call it last, once a slot has changed. It may evict any slot, that one too. */
   void settle(Slot slot) {
     count(slot);
+    // Or one huge value would push out all others, before it went itself.
+    if (slot.countedBytes > quota.grantedBytes() && !(slot instanceof MapSlot)) {
+      renewQuota();
+      if (slot.countedBytes > quota.grantedBytes()) {
+        forget(slot);
+      }
+    }
+    makeRoom();
+  }
+
+  /** Flushes and evicts what is over the limits. */
+  void makeRoom() {
     if (flushCost > MAX_FLUSH_COST) {
       flushColdest();
     }
@@ -109,10 +121,6 @@ public final class WriteBackCache implements AutoCloseable {
       renewQuota();
       if (sizeBytes > quota.grantedBytes()) {
         payoff.noteFull(quota.grantedBytes());
-      }
-      // Or one huge value would push out all others, before it went itself.
-      if (slot.countedBytes > quota.grantedBytes() && !(slot instanceof MapSlot)) {
-        forget(slot);
       }
       evict();
     }

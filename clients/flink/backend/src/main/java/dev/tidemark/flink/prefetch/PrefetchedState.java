@@ -1,70 +1,136 @@
 package dev.tidemark.flink.prefetch;
 
 import dev.tidemark.flink.cache.CacheKey;
-import dev.tidemark.flink.cache.CachedRows;
+import dev.tidemark.flink.cache.Hint;
 import dev.tidemark.flink.rows.KeyCodec;
+import dev.tidemark.flink.rows.LongMapKeys;
+import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.rows.SerializedKey;
 import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.table.Catalog;
-import dev.tidemark.flink.table.StateTable;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 
-/** What the {@link Prefetcher} knows of one state: in which namespaces it is often read. */
+/**
+ * What the {@link Prefetcher} knows of one state: in which namespaces it is often read, and which
+ * keys records look up in it if it is a map.
+ */
 public final class PrefetchedState<N> {
-  record Timer(SerializedKey key, Object namespace) {}
+  /** One lookup in this many is compared with its record. It is a prime, as they come in turns. */
+  private static final int LOOKUPS_PER_SAMPLE = 31;
 
-  private final StateTable table;
+  /** Until a rule is found, the first lookups after each choice are all compared. */
+  private static final int EAGER_SAMPLES = 4;
+
+  private final Prefetcher<?> prefetcher;
+  private final Hint.Kind kind;
   private final TypeSerializer<N> namespaces;
   private final KeyCodec<?, N> keys;
+  private final ReadNamespaces<N> reads;
+  private final ReadNamespaces<N> lookups;
 
-  private final ReadNamespaces<N> read;
+  /** By input. */
+  private final MapKeyGuess[] guesses;
 
-  /** Those that the next records are expected to read. */
-  private List<N> wanted = List.of();
+  private boolean knowsMapKeys;
+  private int lookupCount;
 
-  PrefetchedState(Catalog.KeyedState<N, ?> state, TypeSerializer<?> keySerializer) {
-    table = state.table();
+  PrefetchedState(
+      Prefetcher<?> prefetcher,
+      Catalog.KeyedState<N, ?> state,
+      TypeSerializer<?> keySerializer,
+      int inputs) {
+    this.prefetcher = prefetcher;
+    var table = state.table();
+    kind = table.shape == Shape.VALUE ? Hint.Kind.VALUE : Hint.Kind.COLLECTION;
     namespaces = state.namespaces();
     keys = new KeyCodec<>(table.id, table.shape, keySerializer, namespaces.duplicate());
-    read = new ReadNamespaces<>(namespaces.duplicate());
+    reads = new ReadNamespaces<>(namespaces.duplicate());
+    lookups = new ReadNamespaces<>(namespaces.duplicate());
+    guesses = Stream.generate(MapKeyGuess::new).limit(inputs).toArray(MapKeyGuess[]::new);
   }
 
-  /** Call it for each read that blocks the task, and that a prefetch could answer. */
+  /** Call it for each read that blocks the task, but for a lookup in a map. */
   public void noteRead(SerializedKey key, N namespace) {
-    read.note(key, namespace);
+    reads.note(key, namespace);
   }
 
-  /** Goes by the reads since the last call. Returns whether it has any namespace to prefetch. */
-  boolean chooseNamespaces(long leastReads) {
-    wanted = read.takeCommon(leastReads);
-    return !wanted.isEmpty();
-  }
-
-  /** For how many records. */
-  long prefetchRoom(int keyGroup) {
-    return table.cached(keyGroup).prefetchRoom() / wanted.size();
-  }
-
-  /** Starts to fetch what records with these keys will read. */
-  void prefetch(List<SerializedKey> upcoming) {
-    var prefixes = new HashMap<CachedRows, List<CacheKey>>();
-    for (var key : upcoming) {
-      var own = prefixes.computeIfAbsent(table.cached(key.keyGroup()), rows -> new ArrayList<>());
-      wanted.forEach(namespace -> own.add(new CacheKey(keys.prefix(key, namespace))));
+  /**
+   * Call it for each such lookup. If its key cannot be foretold, one that finds a row counts as a
+   * read of the map. Absent keys do not, or a set of ids would be fetched whole to look for each.
+   */
+  public void noteLookup(SerializedKey key, N namespace, byte[] rowKey, boolean isFound) {
+    if (knowsMapKeys) {
+      lookups.note(key, namespace);
+    } else if (isFound) {
+      reads.note(key, namespace);
     }
-    prefixes.forEach((rows, own) -> rows.prefetch(own, table.shape == Shape.VALUE));
+    if (++lookupCount % LOOKUPS_PER_SAMPLE == 0
+        || (!knowsMapKeys && lookupCount <= EAGER_SAMPLES)) {
+      prefetcher.withCurrentRecord(
+          (record, input) -> {
+            var mapKey = Arrays.copyOfRange(rowKey, RowKeys.suffixStart(rowKey), rowKey.length);
+            guesses[input].sample(record, mapKey);
+            knowsMapKeys = Stream.of(guesses).anyMatch(MapKeyGuess::isTrusted);
+          });
+    }
   }
 
-  /** Starts to fetch what these timers will read, if they have this state's kind of namespace. */
+  /** Whether it has been read since the last {@link #choose}. */
+  boolean wasRead() {
+    return reads.hasReads() || lookups.hasReads();
+  }
+
+  /** Goes by the reads since the last call. */
+  void choose(long leastReads) {
+    reads.choose(leastReads);
+    lookups.choose(leastReads);
+    lookupCount = 0;
+  }
+
+  /** For when records read nothing as they come. A window will have ended by the time they do. */
+  void keepOnlyTheDefaultNamespace() {
+    reads.keepOnlyTheDefault();
+    lookups.keepOnlyTheDefault();
+  }
+
+  /** Whether records read it in namespaces that are their keys' own, as sessions are. */
+  boolean hasOwnNamespaces() {
+    return reads.hasOwnNamespaces();
+  }
+
+  /** How many hints it has for a key. */
+  int hintsPerKey() {
+    return reads.common().size() + lookups.common().size();
+  }
+
+  /** Adds what any record with this key will read. */
+  void addHints(SerializedKey key, List<Hint> hints) {
+    for (N namespace : reads.common()) {
+      hints.add(new Hint(kind, keys.prefix(key, namespace)));
+    }
+  }
+
+  /** Adds what this record of that input will look up. */
+  void addHints(SerializedKey key, byte[] record, int input, List<Hint> hints) {
+    var mapKey = lookups.common().isEmpty() ? null : guesses[input].of(record);
+    if (mapKey != null) {
+      for (N namespace : lookups.common()) {
+        var prefix = keys.prefix(key, namespace);
+        var entry = LongMapKeys.storedKey(RowKeys.withSuffix(prefix, mapKey, 0, mapKey.length));
+        hints.add(new Hint(Hint.Kind.ENTRY, new CacheKey(prefix), new CacheKey(entry)));
+      }
+    }
+  }
+
+  /** Adds what a timer will read, if it has this state's kind of namespace. */
   @SuppressWarnings("unchecked")
-  void prefetch(int keyGroup, TypeSerializer<?> timersNamespaces, List<Timer> timers) {
+  void addHint(
+      SerializedKey key, TypeSerializer<?> timersNamespaces, Object namespace, List<Hint> hints) {
     if (timersNamespaces.equals(namespaces)) {
-      var prefixes =
-          timers.stream().map(it -> new CacheKey(keys.prefix(it.key, (N) it.namespace))).toList();
-      table.cached(keyGroup).prefetch(prefixes, table.shape == Shape.VALUE);
+      hints.add(new Hint(kind, keys.prefix(key, (N) namespace)));
     }
   }
 }

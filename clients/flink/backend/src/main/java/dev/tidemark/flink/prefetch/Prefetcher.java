@@ -1,17 +1,22 @@
 package dev.tidemark.flink.prefetch;
 
 import dev.tidemark.client.DelegateThread;
-import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.flink.cache.CacheKey;
+import dev.tidemark.flink.cache.CachedRows;
+import dev.tidemark.flink.cache.Hint;
 import dev.tidemark.flink.rows.Codec;
+import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.rows.SerializedKey;
 import dev.tidemark.flink.store.Store;
 import dev.tidemark.flink.table.Catalog;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.runtime.state.KeyGroupRange;
@@ -39,7 +44,7 @@ public final class Prefetcher<K> {
   private static final int RECORDS_PER_CHOICE = 128;
 
   private final List<UpcomingRecords<K>> inputs;
-  private final PartitionCounters counters;
+  private final Store store;
   private final TypeSerializer<K> keys;
   private final KeyGroupRange keyGroups;
   private final int maxParallelism;
@@ -48,6 +53,12 @@ public final class Prefetcher<K> {
   private final Map<String, PrefetchedState<?>> states = new HashMap<>();
 
   private List<PrefetchedState<?>> wanted = List.of();
+
+  /** Recent reads have needed a node. */
+  private boolean isAwake;
+
+  /** Their namespaces cannot be foretold, so it fetches all rows of each key. */
+  private boolean takesWholeKeys;
 
   /** Since {@link #wanted} was chosen. */
   private long records;
@@ -58,7 +69,7 @@ public final class Prefetcher<K> {
   public Prefetcher(
       StateBackend.KeyedStateBackendParameters<K> subtask, Store store, TypeSerializer<K> keys) {
     inputs = UpcomingRecords.of(subtask.getEnv(), store.names.operator());
-    counters = store.counters;
+    this.store = store;
     this.keys = keys.duplicate();
     keyGroups = subtask.getKeyGroupRange();
     maxParallelism = subtask.getNumberOfKeyGroups();
@@ -66,7 +77,8 @@ public final class Prefetcher<K> {
 
   /** Returns what must be told of the state's reads. */
   public synchronized <N> PrefetchedState<N> add(Catalog.KeyedState<N, ?> state) {
-    var added = new PrefetchedState<>(state, keys);
+    int inputCount = inputs.stream().mapToInt(it -> it.index + 1).max().orElse(0);
+    var added = new PrefetchedState<>(this, state, keys, inputCount);
     states.put(state.table().name, added);
     return added;
   }
@@ -76,14 +88,34 @@ public final class Prefetcher<K> {
   public synchronized void onTimers(
       int keyGroup, TypeSerializer<?> elements, Supplier<List<?>> upcoming) {
     if (elements instanceof TimerSerializer<?, ?> serializer) {
-      var timers = new ArrayList<PrefetchedState.Timer>();
+      var hints = new ArrayList<Hint>();
       for (var timer : (List<InternalTimer<K, ?>>) upcoming.get()) {
         var key = codec.key(keyGroup, keys, timer.getKey());
-        timers.add(new PrefetchedState.Timer(key, timer.getNamespace()));
+        if (takesWholeKeys) {
+          hints.add(wholeKey(key));
+          continue;
+        }
+        for (var state : states.values()) {
+          state.addHint(key, serializer.getNamespaceSerializer(), timer.getNamespace(), hints);
+        }
       }
-      states
-          .values()
-          .forEach(it -> it.prefetch(keyGroup, serializer.getNamespaceSerializer(), timers));
+      store.shard(keyGroup).rows.prefetch(hints);
+    }
+  }
+
+  private static Hint wholeKey(SerializedKey key) {
+    return new Hint(Hint.Kind.KEY, RowKeys.startOf(key));
+  }
+
+  /** Gives the bytes of the record that is being processed, and its input, if it knows them. */
+  synchronized void withCurrentRecord(ObjIntConsumer<byte[]> action) {
+    if (isAwake && DelegateThread.principal() == taskThread) {
+      for (var input : inputs) {
+        var record = input.current();
+        if (record != null) {
+          action.accept(record, input.index);
+        }
+      }
     }
   }
 
@@ -98,12 +130,12 @@ public final class Prefetcher<K> {
     if (++records == RECORDS_PER_CHOICE) {
       choose();
     }
-    if (wanted.isEmpty() || !keyGroups.contains(current.keyGroup())) {
+    if (!isAwake || !keyGroups.contains(current.keyGroup())) {
       return false;
     }
     boolean hasLookedAhead = false;
     for (var input : inputs) {
-      if (input.hasUnseen()) {
+      if (input.hasUnseen() && (takesWholeKeys || !wanted.isEmpty())) {
         lookAhead(input, current);
         hasLookedAhead = true;
       }
@@ -111,35 +143,68 @@ public final class Prefetcher<K> {
     return hasLookedAhead;
   }
 
+  /** A key's hints stay together, so that a node can answer them with one read of its disk. */
   private void lookAhead(UpcomingRecords<K> input, SerializedKey current) {
-    var upcoming = new ArrayList<>(List.of(current));
-    var seen = new HashSet<>(List.of(new CacheKey(current.bytes())));
-    long room =
-        wanted.stream().mapToLong(it -> it.prefetchRoom(current.keyGroup())).min().orElseThrow();
+    var hints = new LinkedHashMap<CachedRows, List<Hint>>();
+    var seen = new HashSet<CacheKey>();
+    BiConsumer<SerializedKey, byte[]> add =
+        (key, record) -> {
+          var own =
+              hints.computeIfAbsent(store.shard(key.keyGroup()).rows, it -> new ArrayList<>());
+          // A busy key comes many times, and has the most rows to look through.
+          boolean isNew = seen.add(new CacheKey(key.bytes()));
+          if (isNew && takesWholeKeys) {
+            own.add(wholeKey(key));
+          }
+          for (var state : wanted) {
+            if (isNew) {
+              state.addHints(key, own);
+            }
+            if (record != null) {
+              state.addHints(key, record, input.index, own);
+            }
+          }
+        };
+    add.accept(current, input.current());
+    int hintsPerKey = wanted.stream().mapToInt(PrefetchedState::hintsPerKey).max().orElse(1);
     input.take(
-        room + 1,
-        key -> {
+        store.shard(current.keyGroup()).rows.prefetchRoom() / hintsPerKey + 1,
+        (key, record) -> {
           int keyGroup = KeyGroupRangeAssignment.assignToKeyGroup(key, maxParallelism);
           // A buffer from before a rescale has other subtasks' records too.
           if (keyGroups.contains(keyGroup)) {
-            var next = codec.key(keyGroup, keys, key);
-            // A busy key comes many times, and has the most rows to look through.
-            if (seen.add(new CacheKey(next.bytes()))) {
-              upcoming.add(next);
-            }
+            add.accept(codec.key(keyGroup, keys, key), record);
           }
         });
-    wanted.forEach(state -> state.prefetch(upcoming));
+    hints.forEach(CachedRows::prefetch);
   }
 
+  /**
+   * An operator with mini-batch reads nothing while it gathers records. The last choice then
+   * stands, so that their rows are in the cache when the batch ends.
+   */
   private void choose() {
-    long before = fetches;
-    fetches = counters.misses.sum() + counters.usedPrefetches.sum();
-    var read =
-        states.values().stream()
-            .filter(it -> it.chooseNamespaces(records / RECORDS_PER_READ))
-            .toList();
-    wanted = fetches > before ? read : List.of();
+    if (states.values().stream().anyMatch(PrefetchedState::wasRead) || needsNode()) {
+      isAwake = needsNode();
+      fetches = fetches();
+      states.values().forEach(it -> it.choose(records / RECORDS_PER_READ));
+    } else {
+      states.values().forEach(PrefetchedState::keepOnlyTheDefaultNamespace);
+    }
+    takesWholeKeys =
+        isAwake && states.values().stream().anyMatch(PrefetchedState::hasOwnNamespaces);
+    wanted =
+        takesWholeKeys
+            ? List.of()
+            : states.values().stream().filter(it -> it.hintsPerKey() > 0).toList();
     records = 0;
+  }
+
+  private boolean needsNode() {
+    return fetches() > fetches;
+  }
+
+  private long fetches() {
+    return store.counters.misses.sum() + store.counters.usedPrefetches.sum();
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
+import org.apache.flink.runtime.state.VoidNamespace;
 
 /**
  * Finds the namespaces in which many records read a state, so that the next ones will too: none but
@@ -20,7 +21,7 @@ final class ReadNamespaces<N> {
   private static final class Reads {
     final SerializedKey firstKey;
     boolean hasOtherKeys;
-    int count;
+    int count = 1;
 
     Reads(SerializedKey firstKey) {
       this.firstKey = firstKey;
@@ -29,6 +30,8 @@ final class ReadNamespaces<N> {
 
   private final TypeSerializer<N> serializer;
   private final Map<N, Reads> reads = new ConcurrentHashMap<>();
+  private List<N> common = List.of();
+  private boolean hasOwnNamespaces;
 
   /** {@code serializer} is that of the thread which notes the reads. */
   ReadNamespaces(TypeSerializer<N> serializer) {
@@ -44,18 +47,40 @@ final class ReadNamespaces<N> {
       own.count++;
       own.hasOtherKeys = own.hasOtherKeys || !Arrays.equals(key.bytes(), own.firstKey.bytes());
     } else if (reads.size() < MAX_NAMESPACES) {
-      reads.put(serializer.copy(namespace), new Reads(key));
+      var first = new Reads(key);
+      first.hasOtherKeys = namespace instanceof VoidNamespace;
+      reads.put(serializer.copy(namespace), first);
     }
   }
 
-  /** Those that several keys have read since the last call, in all at least so often. */
-  List<N> takeCommon(long leastReads) {
-    var common =
+  boolean hasReads() {
+    return !reads.isEmpty();
+  }
+
+  /** Goes by the reads since the last call. It takes more than {@code leastReads} to count. */
+  void choose(long leastReads) {
+    common =
         reads.entrySet().stream()
-            .filter(it -> it.getValue().hasOtherKeys && it.getValue().count >= leastReads)
+            .filter(it -> it.getValue().hasOtherKeys && it.getValue().count > leastReads)
             .map(Map.Entry::getKey)
             .toList();
+    long own = reads.values().stream().filter(it -> !it.hasOtherKeys).count();
+    hasOwnNamespaces = own > leastReads && own > common.size();
     reads.clear();
+  }
+
+  void keepOnlyTheDefault() {
+    common = common.stream().filter(VoidNamespace.class::isInstance).toList();
+    hasOwnNamespaces = false;
+  }
+
+  /** Those that several keys have read. */
+  List<N> common() {
     return common;
+  }
+
+  /** Whether many namespaces have been read by only one key each. */
+  boolean hasOwnNamespaces() {
+    return hasOwnNamespaces;
   }
 }

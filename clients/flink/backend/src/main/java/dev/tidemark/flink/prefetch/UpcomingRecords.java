@@ -1,8 +1,10 @@
 package dev.tidemark.flink.prefetch;
 
 import dev.tidemark.flink.internals.PrivateField;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.java.functions.KeySelector;
@@ -49,6 +51,12 @@ final class UpcomingRecords<K> {
   private static final PrivateField POSITION = new PrivateField(BUFFER.type(), "position");
   private static final PrivateField LIMIT = new PrivateField(BUFFER.type(), "limit");
 
+  /** The first byte of a record in a buffer, if a timestamp follows. */
+  private static final int HAS_TIMESTAMP = 0;
+
+  /** Its place among the operator's inputs. */
+  final int index;
+
   private final Object processor;
   private final KeySelector<Object, K> selector;
   private StreamElementSerializer<Object> serializer;
@@ -59,10 +67,16 @@ final class UpcomingRecords<K> {
   private int position;
   private int limit;
 
+  /**
+   * Where the record starts that the task has read since the look before. -1 if that is unknown.
+   */
+  private int currentStart = -1;
+
   /** The records that start before this have been taken. */
   private int seenUntil;
 
-  private UpcomingRecords(Object processor, KeySelector<Object, K> selector) {
+  private UpcomingRecords(int index, Object processor, KeySelector<Object, K> selector) {
+    this.index = index;
     this.processor = processor;
     this.selector = selector;
   }
@@ -85,14 +99,16 @@ final class UpcomingRecords<K> {
         .mapToObj(
             input ->
                 new UpcomingRecords<>(
+                    input,
                     processors[input],
                     (KeySelector<Object, K>) config.getStatePartitioner(input, userCode)))
         .filter(input -> input.processor != null && input.selector != null)
         .toList();
   }
 
-  /** Whether the next record is in the buffer, and has not been taken. */
+  /** Looks where the task is. Returns whether the next record is in the buffer, and is new. */
   boolean hasUnseen() {
+    currentStart = -1;
     var reader = reader();
     if (reader == null) {
       return false;
@@ -103,9 +119,31 @@ final class UpcomingRecords<K> {
       segment = (MemorySegment) SEGMENT.get(buffer);
       limit = (int) LIMIT.get(buffer);
       seenUntil = at;
+    } else if (position + Integer.BYTES < at) {
+      currentStart = position;
     }
     position = at;
     return seenUntil <= at && at < limit;
+  }
+
+  /** The record that is being processed, as of the last look. Null if it is not known. */
+  byte[] current() {
+    var reader = currentStart < 0 ? null : reader();
+    if (reader == null
+        || (int) POSITION.get(BUFFER.get(reader)) != position
+        || SEGMENT.get(BUFFER.get(reader)) != segment) {
+      return null;
+    }
+    var bytes = new byte[position - currentStart];
+    segment.get(currentStart, bytes);
+    boolean isOne = ByteBuffer.wrap(bytes).getInt() == bytes.length - Integer.BYTES;
+    return isOne ? value(bytes, Integer.BYTES, bytes.length) : null;
+  }
+
+  /** A record's own bytes, without Flink's tag and timestamp. */
+  private static byte[] value(byte[] bytes, int from, int to) {
+    int start = from + 1 + (bytes[from] == HAS_TIMESTAMP ? Long.BYTES : 0);
+    return Arrays.copyOfRange(bytes, Math.min(start, to), to);
   }
 
   /** What deserializes the present buffer. Null between buffers, and for a chained source. */
@@ -120,14 +158,14 @@ final class UpcomingRecords<K> {
   }
 
   /**
-   * Gives the keys of the next records, {@code most} at most. Each record starts with its length. A
-   * selector may reuse its key's object.
+   * Gives the keys and the bytes of the next records, {@code most} at most. Each record starts with
+   * its length. A selector may reuse its key's object.
    */
   @SuppressWarnings("unchecked")
-  void take(long most, Consumer<K> keys) {
+  void take(long most, BiConsumer<K, byte[]> records) {
     if (serializer == null) {
-      var records = (TypeSerializer<Object>) SERIALIZER.get(INPUT.get(processor));
-      serializer = new StreamElementSerializer<>(records.duplicate());
+      var own = (TypeSerializer<Object>) SERIALIZER.get(INPUT.get(processor));
+      serializer = new StreamElementSerializer<>(own.duplicate());
     }
     var bytes = new byte[limit - position];
     segment.get(position, bytes);
@@ -138,9 +176,11 @@ final class UpcomingRecords<K> {
           seenUntil = limit;
           return;
         }
+        int from = in.getPosition();
         var element = serializer.deserialize(in);
         if (element.isRecord()) {
-          keys.accept(selector.getKey(element.asRecord().getValue()));
+          var key = selector.getKey(element.asRecord().getValue());
+          records.accept(key, value(bytes, from, in.getPosition()));
         }
       }
     } catch (Exception e) {

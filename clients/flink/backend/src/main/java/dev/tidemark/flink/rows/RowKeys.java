@@ -83,6 +83,12 @@ public final class RowKeys {
     return List.of(states(keyGroup), Range.prefix(timersStart(keyGroup)));
   }
 
+  /** What the rows of a key's states start with, in all its namespaces. */
+  public static byte[] startOf(SerializedKey key) {
+    var closed = closed(digits(key.keyGroup()), key.bytes(), 0, key.bytes().length, 0, 0);
+    return Arrays.copyOf(closed, closed.length - ENDING_BYTES);
+  }
+
   /** What all timers of a queue in a key group start with. */
   public static byte[] queuePrefix(int keyGroup, int stateId) {
     return prefix(keyGroup, stateId, Shape.QUEUE, new byte[0], 0, 0);

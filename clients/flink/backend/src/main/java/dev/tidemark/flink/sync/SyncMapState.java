@@ -32,14 +32,10 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
     return codec.key(prefix().bytes, mapKeys, key);
   }
 
-  /**
-   * Absent keys are left to the filter, or a set of ids would be fetched whole to look for each.
-   */
   private byte[] read(U key) {
-    var value = rows().entry(prefix(), LongMapKeys.storedKey(rowKey(key)), true).value;
-    if (value != null) {
-      noteRead();
-    }
+    var rowKey = rowKey(key);
+    var value = rows().entry(prefix(), LongMapKeys.storedKey(rowKey), true).value;
+    noteLookup(rowKey, value != null);
     return value;
   }
 

@@ -96,12 +96,12 @@ public abstract class SyncState<K, N, V> implements InternalKvState<K, N, V> {
 
   /** As {@link #prefix}, for a read that a prefetch could answer. */
   final CacheKey prefixToRead() {
-    noteRead();
+    prefetched.noteRead(currentKey(), namespace);
     return prefix();
   }
 
-  final void noteRead() {
-    prefetched.noteRead(currentKey(), namespace);
+  final void noteLookup(byte[] rowKey, boolean isFound) {
+    prefetched.noteLookup(currentKey(), namespace, rowKey, isFound);
   }
 
   @Override

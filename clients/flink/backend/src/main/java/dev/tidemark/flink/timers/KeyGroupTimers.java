@@ -9,6 +9,8 @@ import dev.tidemark.flink.table.Catalog;
 import dev.tidemark.flink.table.StateTable;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
 import java.util.TreeSet;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.runtime.state.InternalPriorityQueue;
@@ -23,14 +25,11 @@ final class KeyGroupTimers<T> extends AbstractHeapPriorityQueueElement
     implements InternalPriorityQueue<T> {
   private static final byte[] NO_VALUE = new byte[0];
 
-  /** How many timers are announced at once, so that their state comes in one round trip. */
-  private static final int ANNOUNCED_TIMERS = 128;
-
   private final StateTable table;
   private final TypeSerializer<T> serializer;
   private final int keyGroup;
   private final int capacity;
-  private final TimerQueues.Upcoming upcoming;
+  private final Announcer<T> announcer;
   private final CacheKey prefix;
   private final Range all;
   private final Codec codec = new Codec();
@@ -44,22 +43,24 @@ final class KeyGroupTimers<T> extends AbstractHeapPriorityQueueElement
   /** The head's first timer, or null if it has not been deserialized. */
   private T first;
 
-  private int pollsUntilAnnouncement;
+  /** About how many of the head's first timers have been announced. */
+  private int announced;
 
   KeyGroupTimers(
       Catalog.Queue<T> queue,
       int keyGroup,
       int capacity,
       ReadBatch.Page firstPage,
-      TimerQueues.Upcoming upcoming) {
+      Announcer<T> announcer) {
     table = queue.table();
     serializer = queue.elements();
     this.keyGroup = keyGroup;
     this.capacity = capacity;
-    this.upcoming = upcoming;
+    this.announcer = announcer;
     prefix = new CacheKey(RowKeys.queuePrefix(keyGroup, table.id));
     all = Range.prefix(prefix.bytes);
     take(firstPage);
+    announcer.add(this);
   }
 
   private void take(ReadBatch.Page page) {
@@ -90,16 +91,31 @@ final class KeyGroupTimers<T> extends AbstractHeapPriorityQueueElement
   public T poll() {
     T timer = peek();
     if (timer != null) {
-      if (pollsUntilAnnouncement == 0) {
-        pollsUntilAnnouncement = Math.min(head.size(), ANNOUNCED_TIMERS);
-        upcoming.accept(
-            keyGroup, () -> head.stream().limit(ANNOUNCED_TIMERS).map(this::timer).toList());
+      if (announced == 0) {
+        announcer.announce(this);
       }
-      pollsUntilAnnouncement--;
+      announced = Math.max(0, announced - 1);
       table.putEntry(keyGroup, prefix, head.pollFirst(), null);
       first = null;
     }
     return timer;
+  }
+
+  int prefixBytes() {
+    return prefix.bytes.length;
+  }
+
+  Iterator<byte[]> unannounced() {
+    var keys = head.iterator();
+    for (int skipped = 0; skipped < announced && keys.hasNext(); skipped++) {
+      keys.next();
+    }
+    return keys;
+  }
+
+  void announce(List<byte[]> keys, TimerQueues.Upcoming upcoming) {
+    announced += keys.size();
+    upcoming.accept(keyGroup, () -> keys.stream().map(this::timer).toList());
   }
 
   /** Returns whether the first timer may have changed, as {@link #remove} does. */

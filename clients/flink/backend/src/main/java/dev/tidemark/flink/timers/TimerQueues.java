@@ -49,12 +49,13 @@ public final class TimerQueues {
     }
     batch.send().join();
     int capacity = Math.max(MIN_HEAD_TIMERS, HEAD_TIMERS / keyGroups.getNumberOfKeyGroups());
+    var announcer = new Announcer<T>(upcoming);
     return new KeyGroupPartitionedPriorityQueue<T, KeyGroupTimers<T>>(
         timer -> timer.getKey(),
         (left, right) -> left.comparePriorityTo(right),
         (keyGroup, total, keys, order) ->
             new KeyGroupTimers<>(
-                own, keyGroup, capacity, firstPages.remove(keyGroup).get(), upcoming),
+                own, keyGroup, capacity, firstPages.remove(keyGroup).get(), announcer),
         keyGroups,
         maxParallelism) {
       @Override

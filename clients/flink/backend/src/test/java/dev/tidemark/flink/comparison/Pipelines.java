@@ -2,6 +2,7 @@ package dev.tidemark.flink.comparison;
 
 import java.io.Serializable;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,6 +24,7 @@ import org.apache.flink.streaming.api.functions.KeyedProcessFunction;
 import org.apache.flink.streaming.api.functions.co.ProcessJoinFunction;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
 import org.apache.flink.streaming.api.functions.windowing.ProcessWindowFunction;
+import org.apache.flink.streaming.api.windowing.assigners.EventTimeSessionWindows;
 import org.apache.flink.streaming.api.windowing.assigners.SlidingEventTimeWindows;
 import org.apache.flink.streaming.api.windowing.assigners.TumblingEventTimeWindows;
 import org.apache.flink.streaming.api.windowing.triggers.Trigger;
@@ -59,20 +61,59 @@ record Pipelines(StateApi api, boolean hasTtl, int version) implements Serializa
   private static final Map<String, String> QUERIES =
       Map.of(
           "sql-join",
-              "SELECT p.id, t.total FROM p JOIN (SELECT card, SUM(id) AS total FROM p GROUP BY card) t ON p.card = t.card",
-          "sql-hop", WINDOWED.formatted("HOP"),
-          "sql-cumulate", WINDOWED.formatted("CUMULATE"),
+          "SELECT p.id, t.total FROM p JOIN (SELECT card, SUM(id) AS total FROM p GROUP BY card) t ON p.card = t.card",
+          "sql-hop",
+          WINDOWED.formatted("HOP"),
+          "sql-cumulate",
+          WINDOWED.formatted("CUMULATE"),
           "sql-window-join",
-              "SELECT a.id, b.id AS other FROM %s a JOIN %s b ON a.card = b.card AND a.window_start = b.window_start AND a.window_end = b.window_end"
-                  .formatted(TUMBLED, TUMBLED),
-          "sql-top-1", FIRST.formatted("id DESC", 1),
-          "sql-top-3", FIRST.formatted("amount DESC, id", 3),
-          "sql-deduplicate", FIRST.formatted("ts DESC", 1));
+          "SELECT a.id, b.id AS other FROM %s a JOIN %s b ON a.card = b.card AND a.window_start = b.window_start AND a.window_end = b.window_end"
+              .formatted(TUMBLED, TUMBLED),
+          "sql-distinct",
+          "SELECT MOD(card, 5), COUNT(DISTINCT amount) FROM p GROUP BY MOD(card, 5)",
+          "sql-rows-join",
+          "SELECT a.amount, b.card FROM (SELECT card, MOD(amount, 7) AS amount FROM p) a JOIN (SELECT card FROM p WHERE MOD(id, 97) = 0) b ON a.card = b.card",
+          "sql-top-1",
+          FIRST.formatted("id DESC", 1),
+          "sql-top-3",
+          FIRST.formatted("amount DESC, id", 3),
+          "sql-deduplicate",
+          FIRST.formatted("ts DESC", 1));
 
   void addTo(DataStream<Long> payments) {
     addWindows(payments);
     addFunctions(payments);
     addQueries(payments);
+    addLargeState(payments);
+  }
+
+  /** Async state has neither sessions nor evictors, so these always use sync state. */
+  private void addLargeState(DataStream<Long> payments) {
+    collect(
+        "session",
+        payments
+            .keyBy(Payments::card, Types.LONG)
+            .window(EventTimeSessionWindows.withGap(WINDOW.dividedBy(2)))
+            .reduce(Long::sum));
+    // Each firing replaces a list of several chunks.
+    collect(
+        "last-600", payments.keyBy(it -> it % 2, Types.LONG).countWindow(600, 7).reduce(Long::sum));
+    collect(
+        "pieces",
+        api.enable(
+                payments
+                    .map(it -> new long[] {it}, TypeInformation.of(long[].class))
+                    .setParallelism(1)
+                    .keyBy(it -> it[0] % 3, Types.LONG))
+            .reduce(Pipelines::sketch)
+            .map(Arrays::hashCode));
+  }
+
+  /** Adds a payment to an array whose length changes now and then. */
+  private static long[] sketch(long[] sums, long[] payment) {
+    var next = Arrays.copyOf(sums, 7000 + (int) (payment[0] / 200 % 4) * 2000);
+    next[1 + (int) (payment[0] * 7919 % (next.length - 1))] += payment[0];
+    return next;
   }
 
   private KeyedStream<Long, Long> byCard(DataStream<Long> payments) {

@@ -135,6 +135,6 @@ class RocksDbComparisonTest implements FlushesReleases {
 
   @Test
   void eachPipelineHasOutputToCompare() {
-    assertEquals(14, expected.keySet().stream().map(row -> row.split(" ")[0]).distinct().count());
+    assertEquals(19, expected.keySet().stream().map(row -> row.split(" ")[0]).distinct().count());
   }
 }

@@ -27,8 +27,8 @@ public final class Main {
           With kills, each job on Tidemark loses nodes, TaskManagers and its JobManager,
           and the speeds mean nothing.
       patterns [--patterns PATTERN,...] [--size 1] [the other options of sql]
-          The same for DataStream jobs that are hard on a remote store: hot-value, list-update
-          and sliding. The size multiplies their state.
+          The same for DataStream jobs that are hard on a remote store: hot-value, cold-values,
+          huge-value, list-update, cold-lists, sliding and sessions. The size multiplies their state.
       audit [--seed 1] [--rounds 1] [--faults FAULT,...] [--back-to-back FAULT,...]
             [--rate 10000] [--state-mib 100] [--dir DIR] [SETTING=VALUE...]
           Kills and freezes TaskManagers, the JobManager and nodes, rescales the job and moves it

@@ -37,6 +37,9 @@ final class AuctionJob {
     tables
         .getConfig()
         .set("table.exec.async-state.enabled", String.valueOf(isAsync))
+        .set("table.exec.mini-batch.enabled", String.valueOf(query == Query.MINI_BATCH))
+        .set("table.exec.mini-batch.allow-latency", "2 s")
+        .set("table.exec.mini-batch.size", "20000")
         .set("table.optimizer.agg-phase-strategy", "ONE_PHASE");
     var schema =
         Schema.newBuilder()

@@ -20,6 +20,8 @@ public enum Query implements ComparedJob {
   HOP(
       "SELECT auction, window_end, COUNT(*) FROM TABLE(HOP(TABLE bids, DESCRIPTOR(ts), INTERVAL '10' SECOND, INTERVAL '30' SECOND)) GROUP BY auction, window_start, window_end"),
   AGGREGATE("SELECT bidder, COUNT(*), SUM(price), MAX(note) FROM bids GROUP BY bidder"),
+  /** The same, but it reads its state only when a batch of records ends. */
+  MINI_BATCH(AGGREGATE.text),
   TOTAL("SELECT COUNT(*), MAX(price) FROM bids"),
   DISTINCT("SELECT auction, COUNT(DISTINCT bidder) FROM bids GROUP BY auction"),
   TOP_THREE(first(3, "auction", "price DESC, id")),
