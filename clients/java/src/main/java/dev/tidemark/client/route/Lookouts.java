@@ -7,7 +7,6 @@ import dev.tidemark.client.Clock;
 import dev.tidemark.client.transport.Node;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -62,8 +61,8 @@ final class Lookouts {
     if (ofCluster != cluster || version > newestVersion) {
       cluster = ofCluster;
       newestVersion = version;
-      List<Watch> all = standing.values().stream().flatMap(Set::stream).toList();
-      clock.schedule(0, () -> all.forEach(watch -> follow(watch, version)));
+      var all = standing.values().stream().flatMap(Set::stream);
+      all.forEach(watch -> clock.schedule(0, () -> follow(watch, version)));
     }
   }
 
