@@ -22,6 +22,31 @@ They were one build with a switch for each, since `scripts/mutants` would have t
 
 ## Recorded runs
 
+Three real nodes stood behind proxies, and were killed, paused, drained and cut off, as were the owners, storage and the log. The recorder compares each answer with the log, and a second program compares families with a model.
+
+| run | build | faults | commits | owners' reads | external reads | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| Rust and Java owners, 90 s | 3931d6fc | 14 | 12,039 | 91,940 | 5,419 | none. Three reports were the recorder's own: it took a page that was cut by bytes for a whole range. |
+| with families, 90 s | 3931d6fc | 19 | 1,447 | 22,611 | 16,150 | none |
+| with families, no disk and no standby, 100 s | d3a765c2 | 24 | 1,280 | 29,113 | 18,529 | none |
+| tiny trees, no disk and no standby, 100 s | d3a765c2 | 21 | 37,562 | 612,072 | 16,843 | none |
+| **30b3ca48's Rust and Java clients**, with snapshots, 90 s | d3a765c2 | 35 | 18,841 | 388,786 | 7,533 | none |
+| families that gain members, 120 s | 56715dc6 | 27 | 1,898 | 28,057 | 17,334 | none |
+| bundles, with lost and older placements, 120 s | b69c0211 | 17 | 8,695 | 162,167 | 3,517 | none |
+
 ## Read, and used beside a model
 
+| what | how it was used | result |
+| --- | --- | --- |
+| Flink's write-back | Four random jobs of 40,000 records, with both APIs, TTLs and timers, under faults of nodes | The output is RocksDB's. |
+| Streams' tails in a file, and the shorter session | 36,000 inputs beside RocksDB, with three faults. The file was open in four of six samples. | One answer differed. The job wrote during a scan, which RocksDB's next segment seems to have seen. |
+| Torn transactions in the Rust client | The scripts that first showed them, with their controls | They pass. |
+| `suppress()` | 53,010 keys and seven faults: exactly once with standbys, at least once, and between 30b3ca48's jar and the new one | No key is wrong. |
+| | A lookup behind the buffer that flushes a record cache before it | **10 of 12,301 results were committed twice.** After 17639274, none of 12,240. On the heap that job dies. |
+| Standing watches | 24 idle owners with tails in each of Rust and Java | External readers had every row 4.1 s after a freeze, 4.2 s after a kill, 5.0 s after a full cut and 6.2 s after a cut from storage. |
+
+Deferred releases, split reads, cancels and hedges, lean filters, young runs, images and bundles were read with no find, and used only in the recorded runs.
+
 ## Not checked
+
+- Flink 1.20, and most scripts of the earlier bugs.
