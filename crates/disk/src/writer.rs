@@ -126,7 +126,7 @@ impl Drop for Writer {
 
 impl WriterState {
     fn run(&self, space: &mut Space) {
-        tidemark_env::give_way_to_woken_threads();
+        tidemark_env::Class::Upkeep.rank_thread();
         let mut full_until = Instant::now();
         loop {
             let (offer, is_closed) = self.next_offer();

@@ -4,15 +4,37 @@ use std::cell::Cell;
 
 use crate::{Env, Instant, yield_now};
 
+/// How urgent work is, the most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    /// Small requests of tasks that are within their shares.
+    Light,
+    /// Flushes, and all else that has no other class.
+    Upkeep,
+    /// The reads of tasks that are behind.
+    Backlog,
+    /// Compactions, whose rate is paced.
+    Spare,
+}
+
 thread_local! {
+    static CLASS: Cell<Class> = const { Cell::new(Class::Upkeep) };
     static TURN_ENDS: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
-/// Runs `work` as a turn that should last until `end`.
-pub fn run_turn<T>(end: Instant, work: impl FnOnce() -> T) -> T {
-    TURN_ENDS.set(Some(end));
+impl Class {
+    /// That of the present turn on this thread.
+    pub fn current() -> Self {
+        CLASS.get()
+    }
+}
+
+/// Runs `work` of `class` as a turn that should last until `end`.
+pub fn run_turn<T>(class: Class, end: Instant, work: impl FnOnce() -> T) -> T {
+    let outer = (CLASS.replace(class), TURN_ENDS.replace(Some(end)));
     let outcome = work();
-    TURN_ENDS.set(None);
+    CLASS.set(outer.0);
+    TURN_ENDS.set(outer.1);
     outcome
 }
 

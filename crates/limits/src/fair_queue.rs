@@ -1,22 +1,22 @@
-use std::collections::{BTreeMap, VecDeque};
+use std::borrow::Borrow;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
+use std::task::{Context, Poll};
 
+use futures::FutureExt;
 use parking_lot::{Mutex, MutexGuard};
+use tidemark_env::Class;
 use tokio::sync::oneshot;
 
-use crate::FairShare;
+use crate::order::{Ahead, Claim, Entered, Order, usable};
 
-/// While users compete, each may hold as much as it leaves free. So a newcomer's request for half fits at once.
-const HEADROOM: FairShare = FairShare::new(1);
-/// The free permits are counted in the [`State`].
-const IN_STATE: u64 = u64::MAX;
+/// The free permits are counted in the [`Order`].
+const IN_ORDER: u64 = u64::MAX;
 
-/// A semaphore that is fair among users, however many waiters each has: start-time fair queueing.
-///
-/// The next to enter is the first waiter of the user that has been charged least. Entering costs its
-/// permits. A user saves nothing up while it is away, but then goes before all that are busy.
+/// A semaphore whose waiters enter by class, and then fairly among users and among each one's tasks, however
+/// many waiters each has. `order.rs` has the rules.
 ///
 /// Being next is of little use if the permits are held for long. So once two users have met, and until nobody
 /// waits, none gets the last permits while it holds many. One that is alone may have all.
@@ -25,10 +25,12 @@ pub struct FairQueue<K> {
     shared: Arc<Shared<K>>,
 }
 
+type State<K> = Order<K, oneshot::Sender<Front>>;
+
 /// While nobody waits, permits come and go without the lock. Every read takes some, and a thread that is
 /// preempted with the lock would hold up all others.
 struct Shared<K> {
-    /// The free permits while there are no users, or else [`IN_STATE`].
+    /// The free permits while there are no users, or else [`IN_ORDER`].
     idle_permits: AtomicU64,
     state: Mutex<State<K>>,
 }
@@ -42,27 +44,9 @@ pub struct Front {
     held: Option<Arc<AtomicU64>>,
 }
 
-struct State<K> {
-    free: u64,
-    /// What the last user to enter had been charged by then. No user's count is lower.
-    virtual_time: u64,
-    arrivals: u64,
-    /// Empty once the queue has been idle.
-    users: BTreeMap<Option<K>, User>,
-    is_contested: bool,
-}
-
-struct User {
-    charged: u64,
-    held: Arc<AtomicU64>,
-    waiters: VecDeque<Waiter>,
-}
-
-struct Waiter {
-    arrival: u64,
-    permits: u64,
-    wake: oneshot::Sender<Front>,
-}
+/// A claim's place in a [`FairQueue`], until this is dropped.
+#[must_use]
+pub struct Ticket(oneshot::Receiver<Front>);
 
 trait Release: Send + Sync {
     fn release(self: Arc<Self>, permits: u64);
@@ -77,15 +61,8 @@ impl<K: Ord + Clone + Send + 'static> Default for FairQueue<K> {
 impl<K: Ord + Clone + Send + 'static> FairQueue<K> {
     /// With this many permits, or one at least. Whoever asks for more gets all.
     pub fn new(capacity: u64) -> Self {
-        let capacity = capacity.clamp(1, IN_STATE - 1);
-        let state = State {
-            free: 0,
-            virtual_time: 0,
-            arrivals: 0,
-            users: BTreeMap::new(),
-            is_contested: false,
-        };
-        let shared = Shared { idle_permits: capacity.into(), state: Mutex::new(state) };
+        let capacity = capacity.clamp(1, IN_ORDER - 1);
+        let shared = Shared { idle_permits: capacity.into(), state: Order::new(capacity).into() };
         Self { capacity, shared: Arc::new(shared) }
     }
 
@@ -94,11 +71,16 @@ impl<K: Ord + Clone + Send + 'static> FairQueue<K> {
         self.capacity
     }
 
-    /// How many nobody holds or waits for.
+    /// How many [`FairQueue::try_enter`] could take.
     pub fn available(&self) -> u64 {
+        self.available_to(Class::Upkeep)
+    }
+
+    /// How many work of `class` could take at once.
+    pub fn available_to(&self, class: Class) -> u64 {
         match self.shared.idle_permits.load(Relaxed) {
-            IN_STATE => self.shared.lock().available(),
-            free => free,
+            IN_ORDER => self.shared.lock().available(class),
+            free => usable(class, free, self.capacity),
         }
     }
 
@@ -112,36 +94,49 @@ impl<K: Ord + Clone + Send + 'static> FairQueue<K> {
         self.enter_many(Some(user.clone()), 1).await
     }
 
-    /// Waits for `user`'s turn, and for `permits`. `None` is for housekeeping, which takes turns as one
-    /// more user, but for which no permits are kept free.
+    /// Waits for `user`'s turn, and for `permits`. See [`Claim::user`].
     pub async fn enter_many(&self, user: Option<K>, permits: u64) -> Front {
-        let (wake, front) = oneshot::channel();
-        {
-            let mut state = self.shared.lock();
-            state.arrivals += 1;
-            let (arrival, permits) = (state.arrivals, permits.min(self.capacity));
-            let is_rival = |other: &Option<K>| user.is_some() && other.is_some() && *other != user;
-            state.is_contested |= state.users.keys().any(is_rival);
-            state.user(user).waiters.push_back(Waiter { arrival, permits, wake });
-            let_in(&self.shared, state);
-        }
-        front.await.expect("the queue outlives its waiters")
+        self.join(Claim::new(Class::Upkeep, user, permits)).0.await
     }
 
-    /// The permits, if they are free and nobody waits. That is cheap, and charges no user.
+    /// Queues `claim` at once, and says what waits before it.
+    pub fn join(&self, claim: Claim<K>) -> (Ticket, Ahead) {
+        let ((wake, front), mut state) = (oneshot::channel(), self.shared.lock());
+        let ahead = state.push(claim, wake);
+        let_in(&self.shared, state);
+        (Ticket(front), ahead)
+    }
+
+    /// The permits, if they are free and nobody waits but backlogs. That is cheap, and charges no user.
     pub fn try_enter(&self, permits: u64) -> Option<Front> {
+        self.try_enter_as(Class::Upkeep, permits)
+    }
+
+    /// The same for work of `class`, which passes all that is less urgent.
+    pub fn try_enter_as(&self, class: Class, permits: u64) -> Option<Front> {
         let permits = permits.min(self.capacity);
-        if self.shared.change_idle_permits(|free| free.checked_sub(permits)).is_none() {
+        let take = |free| (permits <= usable(class, free, self.capacity)).then(|| free - permits);
+        if self.shared.change_idle_permits(take).is_none() {
             let mut state = self.shared.lock();
-            state.available().checked_sub(permits)?;
+            state.available(class).checked_sub(permits)?;
             state.free -= permits;
         }
         Some(Front { queue: Some(self.shared.clone()), permits, held: None })
     }
 
+    /// Whether a user's task may do work of `cost` beside the queue, with no permit. It may do as much as each
+    /// of that user's waiting tasks does, and `burst` more.
+    pub fn try_pass<Q: Eq + ?Sized>(&self, task: (&Q, u32), cost: u64, burst: u64) -> bool
+    where
+        K: Borrow<Q>,
+    {
+        self.shared.idle_permits.load(Relaxed) != IN_ORDER
+            || self.shared.state.lock().try_pass(task, cost, burst)
+    }
+
     /// Adds a cost that was not known on entering. Call it before the [`Front`] is dropped.
     pub fn charge(&self, user: &K, cost: u64) {
-        self.shared.lock().user(Some(user.clone())).charged += cost;
+        self.shared.lock().charge(user.clone(), cost);
     }
 }
 
@@ -149,51 +144,14 @@ impl<K> Shared<K> {
     /// The state, with all free permits in it.
     fn lock(&self) -> MutexGuard<'_, State<K>> {
         let mut state = self.state.lock();
-        state.free += self.change_idle_permits(|_| Some(IN_STATE)).unwrap_or(0);
+        state.free += self.change_idle_permits(|_| Some(IN_ORDER)).unwrap_or(0);
         state
     }
 
     /// Gives their former number, unless they are in the state or `change` fails.
     fn change_idle_permits(&self, change: impl Fn(u64) -> Option<u64>) -> Option<u64> {
-        let change = |free| if free == IN_STATE { None } else { change(free) };
+        let change = |free| if free == IN_ORDER { None } else { change(free) };
         self.idle_permits.fetch_update(AcqRel, Relaxed, change).ok()
-    }
-}
-
-impl<K: Ord + Clone> State<K> {
-    fn available(&self) -> u64 {
-        if self.users.values().all(|user| user.waiters.is_empty()) { self.free } else { 0 }
-    }
-
-    fn user(&mut self, user: Option<K>) -> &mut User {
-        let new =
-            || User { charged: self.virtual_time, held: Arc::default(), waiters: VecDeque::new() };
-        self.users.entry(user).or_insert_with(new)
-    }
-
-    /// Gives the waiter whose turn it is its permits, if they are free.
-    fn next_waiter(&mut self) -> Option<(Waiter, Arc<AtomicU64>)> {
-        self.users.retain(|_, user| {
-            while user.waiters.pop_front_if(|waiter| waiter.wake.is_closed()).is_some() {}
-            !user.waiters.is_empty()
-                || user.charged > self.virtual_time
-                || user.held.load(Relaxed) > 0
-        });
-        let may_have = |held: u64, more: u64| {
-            !self.is_contested
-                || held == 0
-                || held + more <= HEADROOM.limit(self.free.saturating_sub(more))
-        };
-        let waiting = self.users.values_mut().filter(|user| {
-            user.waiters.front().is_some_and(|it| may_have(user.held.load(Relaxed), it.permits))
-        });
-        let user = waiting.min_by_key(|user| (user.charged, user.waiters[0].arrival))?;
-        let waiter = user.waiters.pop_front_if(|waiter| waiter.permits <= self.free)?;
-        self.virtual_time = self.virtual_time.max(user.charged);
-        user.charged = self.virtual_time + waiter.permits;
-        user.held.fetch_add(waiter.permits, Relaxed);
-        self.free -= waiter.permits;
-        Some((waiter, user.held.clone()))
     }
 }
 
@@ -201,7 +159,7 @@ fn let_in<K: Ord + Clone + Send + 'static>(
     queue: &Arc<Shared<K>>,
     mut state: MutexGuard<'_, State<K>>,
 ) {
-    while let Some((Waiter { permits, wake, .. }, held)) = state.next_waiter() {
+    while let Some(Entered { wake, permits, held }) = state.pop(oneshot::Sender::is_closed) {
         let front = Front { queue: Some(queue.clone()), permits, held: Some(held) };
         // If the waiter has just given up, dropping its permits takes the lock.
         MutexGuard::unlocked(&mut state, || drop(wake.send(front)));
@@ -215,12 +173,19 @@ impl<K: Ord + Clone + Send + 'static> Release for Shared<K> {
         }
         let mut state = self.lock();
         state.free += permits;
-        if state.available() == 0 {
+        if !state.is_idle() {
             return let_in(&self, state);
         }
-        state.is_contested = false;
-        state.users.clear();
+        state.reset();
         self.idle_permits.swap(std::mem::take(&mut state.free), AcqRel);
+    }
+}
+
+impl Future for Ticket {
+    type Output = Front;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Front> {
+        self.0.poll_unpin(cx).map(|front| front.expect("the queue outlives its waiters"))
     }
 }
 

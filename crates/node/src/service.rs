@@ -21,7 +21,8 @@ use crate::membership::Membership;
 use crate::orphan_scan::OrphanScanner;
 use crate::owner_requests::OwnerRequests;
 use crate::read::{
-    FilterReader, Found, ReadRequest, Reader, StreamGate, StreamViews, prefetch_replicas,
+    FilterReader, Found, Read, ReadRequest, Reader, Slot, StreamGate, StreamViews, in_turns,
+    prefetch_replicas,
 };
 use crate::refusals::with_storage_timeout;
 use crate::registry::Registry;
@@ -72,32 +73,41 @@ impl Session {
         Self { handlers: Arc::downgrade(handlers), cluster, views, gate, reads, arrival }
     }
 
-    async fn read_wire(
-        self: Arc<Self>,
-        node: Arc<Handlers>,
-        read: wire::Read,
-    ) -> Result<wire::Answers, Refusal> {
-        let mut found = Found::default();
-        self.find(&node, &ReadRequest::of_wire(&read)?, &mut found).await?;
-        found.into_wire(&read, &self.views, &node.reader.view_quota)
+    /// Answers a light read on this thread, and any other as part of the backlog.
+    async fn schedule<R: Read>(self: Arc<Self>, read: R) -> Result<R::Answer, Refusal> {
+        let node = self.handlers.upgrade().ok_or_else(stopped)?;
+        let began = node.env.now();
+        let times = [self.arrival.lock().unwrap_or(began), began];
+        let request = read.request()?;
+        if node.reader.is_light(&request) {
+            return self.run(&node, (&read, &request), Slot::default(), times).await;
+        }
+        let slot = node.reader.scheduler.queue(&self.gate, &request);
+        let (env, account) = (node.env.clone(), node.forest.cpu_account(request.job));
+        let gives_way = slot.gives_way();
+        drop(request);
+        let run = async move { self.run(&node, (&read, &read.request()?), slot, times).await };
+        env.spawn_on(Pool::Backlog, in_turns(env.clone(), (account, gives_way), run)).await
     }
 
-    /// Times reads from their arrival. One that may wait for an offset would distort the figures.
-    async fn find(
+    /// Times reads from their `arrival`. One that may wait for an offset would distort the figures.
+    async fn run<R: Read>(
         &self,
         node: &Handlers,
-        read: &ReadRequest<'_>,
-        found: &mut Found,
-    ) -> Result<(), Refusal> {
-        let arrival = self.arrival.lock().unwrap_or_else(|| node.env.now());
-        let outcome = node.reader.read((&self.views, &self.gate), read, found).await;
+        (read, request): (&R, &ReadRequest<'_>),
+        slot: Slot,
+        [arrival, began]: [Instant; 2],
+    ) -> Result<R::Answer, Refusal> {
+        let mut found = Found::default();
+        let outcome = node.reader.read((&self.views, slot, began), request, &mut found).await;
         found.count_bytes();
         let is_sample = self.reads.add(1).is_multiple_of(Activity::READS_PER_TIMED);
-        let took = node.env.now() - arrival;
-        if (is_sample || took > Activity::SLOW_READ) && !read.may_wait_for_offset() {
-            node.history.read_times.note(read.job, took, is_sample);
+        let took = began + found.took - arrival;
+        if (is_sample || took > Activity::SLOW_READ) && !request.may_wait_for_offset() {
+            node.history.read_times.note(request.job, took, is_sample);
         }
-        outcome
+        outcome?;
+        read.answer(&mut found, &self.views, &node.reader.view_quota)
     }
 
     fn answer_relayed(self: Arc<Self>, node: &Handlers, relay: wire::Relay) -> PendingReply {
@@ -143,12 +153,7 @@ impl tidemark_rpc::Session for Session {
     }
 
     fn read(self: Arc<Self>, read: TaskRead, answer: &mut PendingAnswer) {
-        answer.set(async move {
-            let (node, mut found) =
-                (self.handlers.upgrade().ok_or_else(stopped)?, Found::default());
-            self.find(&node, &ReadRequest::of_packed(&read)?, &mut found).await?;
-            Ok(found.take_packed(read.header.id))
-        });
+        answer.set(self.schedule(read));
     }
 
     fn answer(self: Arc<Self>, request: request::Body) -> PendingReply {
@@ -158,7 +163,7 @@ impl tidemark_rpc::Session for Session {
             return ready(Err(stopped())).boxed();
         };
         match request {
-            Request::Read(it) => reply(Reply::Answers, self.read_wire(node, it)),
+            Request::Read(it) => reply(Reply::Answers, self.schedule(it)),
             Request::Append(it) => {
                 reply(Reply::Progress, async move { node.owner.append(it).await })
             }

@@ -32,7 +32,7 @@ async fn a_nodes_first_flush_and_compaction_need_no_new_descriptor() {
     setrlimit(Resource::Nofile, Rlimit { current: Some(3), ..getrlimit(Resource::Nofile) })
         .unwrap();
     assert!(File::open("/dev/null").is_err());
-    for pool in [Pool::Flush, Pool::Compaction, Pool::Storage] {
+    for pool in [Pool::Flush, Pool::Backlog, Pool::Compaction, Pool::Storage] {
         env.spawn_on(pool, async {}).await;
     }
 }

@@ -9,12 +9,12 @@ use smallvec::SmallVec;
 use tidemark_access::Buffer;
 use tidemark_env::Prefetches;
 use tidemark_protocol::{
-    Entry, Handle, Incarnation, Invalid, MAX_STORES_PER_READ, OwnerFloor, PartitionId, QueryRef,
-    ReadHeader, ReadRef, TaskId, wire,
+    Entry, Handle, Incarnation, Invalid, MAX_STORES_PER_READ, OwnerFloor, PartitionId, ReadHeader,
+    ReadRef, TaskId, wire,
 };
 
 use crate::Session;
-use crate::constants::{BINDING_BYTES, LARGE_READ_QUERIES, PREFETCHED_STORES};
+use crate::constants::{BINDING_BYTES, PREFETCHED_STORES};
 
 /// The partition that a handle was bound to.
 pub struct Binding {
@@ -70,11 +70,6 @@ impl TaskRead {
     /// The task whose stores it reads.
     pub fn task(&self) -> &TaskId {
         &self.stores[0].0.id.task
-    }
-
-    /// Whether it has at least [`LARGE_READ_QUERIES`].
-    pub(crate) fn is_large(&self) -> bool {
-        QueryRef::all(&self.queries).nth(LARGE_READ_QUERIES - 1).is_some()
     }
 
     /// The `Read` that means the same.

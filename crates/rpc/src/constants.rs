@@ -135,12 +135,9 @@ pub(crate) const BACKSTOP_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 /// A connection runs for about this long before others may. A read that needs the disk twice waits for
 /// about five turns. Each costs a look at the sockets, of a few microseconds.
-pub(crate) const TURN: Duration = Duration::from_micros(500);
+pub const TURN: Duration = Duration::from_micros(500);
 /// Above this utilization of any thread, even the connections of a lone job queue for their turns.
 pub(crate) const FULL_UTILIZATION: f64 = 0.8;
-
-/// A read of this many queries runs on any thread. It takes over ten times as long as handing it over.
-pub const LARGE_READ_QUERIES: usize = 64;
 
 // Assigning connections to threads: see journal/serving-threads.md
 

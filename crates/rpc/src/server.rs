@@ -126,9 +126,9 @@ impl Server {
         seat: Option<Arc<Seat>>,
     ) {
         let Ok(first) = socket.read_u8().await else { return };
-        let Self { env, limiter, waiting, backstop, refusals, threads, .. } = self;
+        let Self { env, limiter, waiting, backstop, refusals, .. } = self;
         let socket = backstop.guard(socket, connection.clone());
-        let admission = Admission { env, seat, threads, connection, waiting, backstop, refusals };
+        let admission = Admission { env, seat, connection, waiting, backstop, refusals };
         let failure = if first == PREFACE[0] {
             frame_server::serve(admission, service, socket).await.err().map(|it| it.to_string())
         } else {

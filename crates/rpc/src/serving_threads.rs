@@ -2,7 +2,6 @@
 //!
 //! All that a connection starts, from its streams to the disk reads of its requests, runs on one
 //! thread, so that no other has to wake. It moves as a whole when [`rebalance`] says so, and runs when it has its turn.
-//! Only its [large reads](crate::large_reads) run elsewhere.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -19,11 +18,10 @@ use futures::channel::{mpsc, oneshot};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tidemark_env::{AccountId, Env, Instant, Platform, Pool, Spawned};
+use tidemark_env::{AccountId, Class, Env, Instant, Platform, Pool, Spawned};
 use tokio::runtime::Builder;
 
 use crate::constants::{FALLING_WEIGHT, FULL_UTILIZATION, REBALANCE_INTERVAL, RISING_WEIGHT};
-use crate::large_reads::{JobGroup, LargeRead};
 use crate::thread_assignment::{Assignment, rebalance, thread_loads};
 use crate::turns::{NextTurn, Seat, ServingThread, note_idle};
 
@@ -76,12 +74,13 @@ impl Threads {
             let runtime =
                 Builder::new_current_thread().enable_all().on_thread_park(note_idle).build()?;
             let (sender, dropped) = oneshot::channel();
-            let (handle, (queue, large_reads)) = (runtime.handle().clone(), Default::default());
-            runtimes.push(Arc::new(ServingThread { runtime: handle, queue, large_reads }));
+            let (handle, queue) = (runtime.handle().clone(), Default::default());
+            runtimes.push(Arc::new(ServingThread { runtime: handle, queue }));
             alive.push(sender);
-            std::thread::Builder::new()
-                .name("serve".into())
-                .spawn(move || runtime.block_on(dropped))?;
+            std::thread::Builder::new().name("serve".into()).spawn(move || {
+                Class::Light.rank_thread();
+                runtime.block_on(dropped)
+            })?;
         }
         let registry = Arc::<Registry>::default();
         let _rebalancer = env.spawn(rebalance_loop(env.clone(), registry.clone(), count.get()));
@@ -106,41 +105,19 @@ impl Threads {
         F: Future<Output = ()> + Send + 'static,
     {
         let seat = Arc::new(Seat::new(self.env.clone(), self.registry.must_queue.clone()));
-        let (group, first) = self.start_group(0, seat.clone(), |env| make(env, seat));
-        self.registry.new_groups.lock().push(Arc::downgrade(&group));
-        first
-    }
-
-    /// A place for a large read of the connection that has `seat`, on the first thread that has fewest.
-    pub(crate) fn admit_large_read(&self, seat: &Seat) -> LargeRead {
-        let threads = self.runtimes.iter().map(|it| &it.large_reads).enumerate();
-        let (thread, reads) = threads.min_by_key(|(_, it)| it.running()).expect("there is one");
-        reads.admit(seat.account_id(), || {
-            let seat = Arc::new(seat.for_large_reads());
-            let (group, _idle_task) = self.start_group(thread, seat, |_| std::future::pending());
-            JobGroup { env: Env::new(group), _idle_task }
-        })
-    }
-
-    /// Also gives the group's first task, which `make` gives.
-    fn start_group<F: Future<Output = ()> + Send + 'static>(
-        &self,
-        thread: usize,
-        seat: Arc<Seat>,
-        make: impl FnOnce(Env) -> F,
-    ) -> (Arc<Group>, Spawned<()>) {
         let ((new_jobs, inbox), env, busy_ns) = (mpsc::unbounded(), self.env.clone(), 0.into());
-        let group = Arc::new(Group { env, new_jobs, thread: thread.into(), busy_ns, seat });
+        let group = Arc::new(Group { env, new_jobs, thread: 0.into(), busy_ns, seat });
         let env = Env::new(group.clone());
-        let first = env.spawn(make(env.clone()));
-        self.runtimes[thread].runtime.spawn(GroupRunner {
-            group: group.clone(),
+        let first = env.spawn(make(env.clone(), group.seat.clone()));
+        self.registry.new_groups.lock().push(Arc::downgrade(&group));
+        self.runtimes[0].runtime.spawn(GroupRunner {
+            group,
             runtimes: self.runtimes.clone(),
-            thread,
+            thread: 0,
             jobs: Some((inbox, FuturesUnordered::new())),
             next_turn: NextTurn::default(),
         });
-        (group, first)
+        first
     }
 }
 

@@ -14,13 +14,12 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tidemark_env::{AccountId, CpuAccount, Env, Instant, run_turn, yield_now};
+use tidemark_env::{AccountId, Class, CpuAccount, Env, Instant, run_turn, yield_now};
 use tidemark_limits::{FairQueue, Front};
 use tokio::runtime::Handle;
 
 use crate::Session;
 use crate::constants::TURN;
-use crate::large_reads::LargeReads;
 
 thread_local! {
     /// For how long connections have run since the thread last looked at its sockets.
@@ -36,7 +35,6 @@ pub(crate) struct ServingThread {
     pub runtime: Handle,
     /// Jobs are charged in microseconds.
     pub queue: FairQueue<AccountId>,
-    pub large_reads: LargeReads,
 }
 
 /// What a connection's streams and its thread tell each other.
@@ -62,12 +60,6 @@ pub(crate) struct NextTurn(Option<(BoxFuture<'static, Front>, Instant)>);
 impl Seat {
     pub fn new(env: Env, must_queue: Arc<AtomicBool>) -> Self {
         Self { env, must_queue, state: Mutex::default() }
-    }
-
-    /// For the large reads of the same job, which always queue.
-    pub fn for_large_reads(&self) -> Self {
-        let state = SeatState { account: self.state.lock().account.clone(), ..Default::default() };
-        Self { env: self.env.clone(), must_queue: Arc::new(true.into()), state: state.into() }
     }
 
     /// The connection now works for `job`. All those whose jobs have no account share one place.
@@ -110,7 +102,10 @@ impl NextTurn {
         let began = seat.env.now();
         if self.0.is_none() && !seat.must_queue.load(Relaxed) {
             seat.begin_turn(began);
-            return Poll::Ready((run_turn(began + TURN, || work(cx)), seat.env.now() - began));
+            return Poll::Ready((
+                run_turn(Class::Light, began + TURN, || work(cx)),
+                seat.env.now() - began,
+            ));
         }
         // The turn is charged to the place that it is taken from, though it may change the connection's job.
         // Otherwise that of new connections would never be, and each of them would go before all jobs.
@@ -127,7 +122,7 @@ impl NextTurn {
         };
         let waited_since = self.0.take().map(|(_, since)| since);
         seat.begin_turn(waited_since.unwrap_or(began));
-        let outcome = run_turn(began + TURN, || work(cx));
+        let outcome = run_turn(Class::Light, began + TURN, || work(cx));
         let took = seat.env.now() - began;
         let busy = BUSY.get() + took;
         BUSY.set(if busy < TURN { busy } else { Duration::ZERO });

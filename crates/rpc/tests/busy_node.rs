@@ -1,9 +1,7 @@
 //! Packed reads over real sockets, to a service that is busy with them.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::thread::ThreadId;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -13,8 +11,7 @@ use tidemark_env::{Env, yield_now};
 use tidemark_protocol::wire::{reply, request};
 use tidemark_protocol::{Incarnation, OwnerFloor, PartitionId, QueryRef, Refusal};
 use tidemark_rpc::{
-    CallError, Frames, LARGE_READ_QUERIES, Lane, Limits, PackedRead, Peer, Peers, ReadCall, Server,
-    Service, Session,
+    CallError, Frames, Lane, Limits, PackedRead, Peer, Peers, ReadCall, Server, Service, Session,
 };
 use tokio::net::TcpListener;
 use tokio::sync::watch;
@@ -25,8 +22,8 @@ const THREADS: usize = 3;
 /// It answers nothing.
 #[derive(Clone, Default)]
 struct Stuck {
-    /// The task of each read that it works on, and the thread that does so.
-    running: watch::Sender<Vec<(u32, ThreadId)>>,
+    /// The task of each read that it works on.
+    running: watch::Sender<Vec<u32>>,
     holds_back: bool,
 }
 
@@ -35,7 +32,7 @@ struct Running(Arc<Stuck>, u32);
 
 impl Drop for Running {
     fn drop(&mut self) {
-        self.0.running.send_modify(|running| running.retain(|&(task, _)| task != self.1));
+        self.0.running.send_modify(|running| running.retain(|&task| task != self.1));
     }
 }
 
@@ -57,7 +54,7 @@ impl Session for Stuck {
         let request::Body::Read(read) = body else { unreachable!("only reads are sent") };
         async move {
             yield_now().await;
-            self.running.send_modify(|it| it.push((read.task, std::thread::current().id())));
+            self.running.send_modify(|it| it.push(read.task));
             let _running = Running(self, read.task);
             pending().await
         }
@@ -77,14 +74,13 @@ impl Stuck {
         Caller(Peers::new(env, Arc::new(Frames::default())), peer)
     }
 
-    /// Waits until it works on the reads of just these tasks, and says on how many threads.
-    async fn until_running(&self, tasks: &[u32]) -> usize {
-        let are_these = |running: &Vec<(u32, ThreadId)>| {
-            running.len() == tasks.len() && running.iter().all(|(task, _)| tasks.contains(task))
+    /// Waits until it works on the reads of just these tasks.
+    async fn until_running(&self, tasks: &[u32]) {
+        let are_these = |running: &Vec<u32>| {
+            running.len() == tasks.len() && running.iter().all(|task| tasks.contains(task))
         };
         let mut running = self.running.subscribe();
-        let running = Env::system().timeout(LONG, running.wait_for(are_these)).await;
-        running.unwrap().unwrap().iter().map(|&(_, it)| it).collect::<HashSet<_>>().len()
+        Env::system().timeout(LONG, running.wait_for(are_these)).await.unwrap().unwrap();
     }
 }
 
@@ -101,7 +97,7 @@ impl Caller {
 
 #[tokio::test]
 async fn a_node_ends_a_read_that_is_dropped_and_all_reads_of_a_caller_that_leaves() {
-    for gets in [1, LARGE_READ_QUERIES] {
+    for gets in [1, 64] {
         let node = Stuck::default();
         let caller = node.start().await;
         let [first, second] = [1, 2].map(|task| caller.read(task, gets, LONG));
@@ -126,15 +122,6 @@ async fn a_read_that_has_timed_out_goes_on() {
     node.until_running(&[1, 2]).await;
     drop(second);
     node.until_running(&[1]).await;
-}
-
-#[tokio::test]
-async fn the_large_reads_of_one_connection_run_on_all_threads() {
-    let node = Stuck::default();
-    let caller = node.start().await;
-    let tasks = [1, 2, 3, 4];
-    let _reads = tasks.map(|task| caller.read(task, LARGE_READ_QUERIES, LONG));
-    assert_eq!(node.until_running(&tasks).await, THREADS);
 }
 
 #[tokio::test]

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_protocol::{
-    NodeTimes, Page, PartitionId, RangeRef, ReadAt, Refusal, SnapshotId, wire,
+    Invalid, NodeTimes, Page, PartitionId, RangeRef, ReadAt, Refusal, SnapshotId, wire,
 };
-use tidemark_rpc::PackedAnswers;
+use tidemark_rpc::{PackedAnswers, TaskRead};
 use tidemark_tree::ReadOutput;
 
-use super::request::PerStore;
+use super::request::{PerStore, ReadRequest};
 use super::source::Source;
 use super::{StreamViews, ViewQuota};
 
@@ -18,6 +18,54 @@ pub(crate) struct Found {
     pub(super) sources: PerStore<Source>,
     pub(super) output: ReadOutput,
     pub took: Duration,
+}
+
+/// A read in either of its forms on the wire.
+pub(crate) trait Read: Send + Sync + 'static {
+    type Answer: Send;
+
+    fn request(&self) -> Result<ReadRequest<'_>, Invalid>;
+
+    fn answer(
+        &self,
+        found: &mut Found,
+        views: &Arc<StreamViews>,
+        quota: &Arc<ViewQuota>,
+    ) -> Result<Self::Answer, Refusal>;
+}
+
+impl Read for TaskRead {
+    type Answer = PackedAnswers;
+
+    fn request(&self) -> Result<ReadRequest<'_>, Invalid> {
+        ReadRequest::of_packed(self)
+    }
+
+    fn answer(
+        &self,
+        found: &mut Found,
+        _: &Arc<StreamViews>,
+        _: &Arc<ViewQuota>,
+    ) -> Result<PackedAnswers, Refusal> {
+        Ok(found.take_packed(self.header.id))
+    }
+}
+
+impl Read for wire::Read {
+    type Answer = wire::Answers;
+
+    fn request(&self) -> Result<ReadRequest<'_>, Invalid> {
+        ReadRequest::of_wire(self)
+    }
+
+    fn answer(
+        &self,
+        found: &mut Found,
+        views: &Arc<StreamViews>,
+        quota: &Arc<ViewQuota>,
+    ) -> Result<wire::Answers, Refusal> {
+        std::mem::take(found).into_wire(self, views, quota)
+    }
 }
 
 impl Found {
@@ -29,14 +77,14 @@ impl Found {
     }
 
     /// The answer to the packed read of this `id`.
-    pub fn take_packed(&mut self, id: u64) -> PackedAnswers {
+    fn take_packed(&mut self, id: u64) -> PackedAnswers {
         let stores = self.sources.iter().map(|it| ReadAt { offset: it.offset, epoch: it.epoch });
         PackedAnswers::new((id, self.times()), stores, self.output.take_results())
     }
 
     /// The answer to `read`. It pins the source of each partial answer, for callers that want the rest at
     /// the same offset.
-    pub fn into_wire(
+    fn into_wire(
         self,
         read: &wire::Read,
         views: &Arc<StreamViews>,

@@ -5,7 +5,7 @@
 //! `miss_limiter` bounds the lookups that wait for object storage, `pinned_views` keeps the source of
 //! a long scan, and `standby_gate` decides when a standby answers for its primary. `dead_row_progress`
 //! serves callers that cannot take a page without rows. `filter_reader` gives owners the files' filters.
-//! A job's `window` stops its streams while it has many reads under way.
+//! The `scheduler` lets light reads run at once, and queues the others by task.
 
 mod dead_row_progress;
 mod filter_reader;
@@ -14,17 +14,17 @@ mod miss_limiter;
 mod pinned_views;
 mod reader;
 mod request;
+mod scheduler;
 mod source;
 mod standby_gate;
-mod window;
 
 pub(crate) use self::dead_row_progress::DeadRowProgress;
 pub(crate) use self::filter_reader::FilterReader;
-pub(crate) use self::found::Found;
+pub(crate) use self::found::{Found, Read};
 pub(crate) use self::miss_limiter::MissLimiter;
 pub(crate) use self::pinned_views::{StreamViews, ViewQuota};
 pub(crate) use self::reader::Reader;
 pub(crate) use self::request::ReadRequest;
+pub(crate) use self::scheduler::{Scheduler, Slot, StreamGate, in_turns};
 pub(crate) use self::source::{Sources, prefetch_replicas};
 pub(crate) use self::standby_gate::StandbyGate;
-pub(crate) use self::window::{StreamGate, Windows};

@@ -11,7 +11,9 @@ use tidemark_protocol::{
 use tidemark_rpc::{Binding, TaskRead};
 use tidemark_tree::DeadRows;
 
-use crate::constants::MAX_WAIT;
+use crate::constants::{
+    LISTED_QUERY_BYTES, MAX_ROWS_COST, MAX_WAIT, READ_COST, READ_IN_LINE_BYTES, ROWS_PER_COST,
+};
 
 pub(super) type PerStore<T> = SmallVec<[T; 4]>;
 
@@ -23,7 +25,10 @@ pub(crate) struct ReadRequest<'a> {
     pub(super) queries: Cow<'a, [u8]>,
     /// The queries came in the stores' lists, and their results go back in such.
     pub(super) are_listed: bool,
+    pub(super) lookups: usize,
     pub(super) ranges: usize,
+    /// The sum of their limits.
+    most_rows: usize,
     pub(super) wait: Duration,
     pub(super) skip_cold: bool,
     pub(super) is_cut_off: bool,
@@ -61,7 +66,9 @@ impl<'a> ReadRequest<'a> {
             stores: stores.collect(),
             queries: read.queries[..].into(),
             are_listed: false,
+            lookups: 0,
             ranges: 0,
+            most_rows: 0,
             wait: Duration::ZERO,
             skip_cold: read.header.skip_cold,
             is_cut_off: read.header.is_cut_off,
@@ -97,7 +104,9 @@ impl<'a> ReadRequest<'a> {
             stores: read.stores.iter().map(StoreRequest::of_wire).collect(),
             queries,
             are_listed,
+            lookups: 0,
             ranges: 0,
+            most_rows: 0,
             wait: Duration::from_millis(read.wait_ms.into()).min(MAX_WAIT),
             skip_cold: read.skip_cold && !are_listed,
             is_cut_off: read.is_cut_off,
@@ -110,9 +119,24 @@ impl<'a> ReadRequest<'a> {
     fn counted(mut self) -> Result<Self, Invalid> {
         QueryRef::check_all(&self.queries, self.stores.len(), |query| {
             self.stores[query.store()].queries += 1;
-            self.ranges += usize::from(matches!(query, QueryRef::Range(..)));
+            self.lookups += 1;
+            if let QueryRef::Range(_, range) = query {
+                self.ranges += 1;
+                self.most_rows = self.most_rows.saturating_add(range.limit);
+            }
         })?;
         Ok(self)
+    }
+
+    /// The work that it may take, in lookups.
+    pub(super) fn cost(&self) -> u64 {
+        READ_COST + (self.lookups + (self.most_rows / ROWS_PER_COST).min(MAX_ROWS_COST)) as u64
+    }
+
+    /// Roughly the memory that it holds while it waits.
+    pub(super) fn size_bytes(&self) -> u64 {
+        let listed = if self.are_listed { self.lookups as u64 } else { 0 };
+        READ_IN_LINE_BYTES + self.queries.len() as u64 + listed * LISTED_QUERY_BYTES
     }
 
     /// Whether an external reader has named an offset.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
+use tidemark_protocol::PartitionId;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_rpc::{Service, exchange};
 
@@ -77,4 +78,20 @@ async fn reads_that_wait_for_object_storage_do_not_stop_their_stream() {
     let mut replies = store.stream([store.scans(100), vec![locate]].concat(), Arc::default());
     let first = store.rig.env.timeout(Duration::from_millis(10), replies.next()).await;
     assert!(matches!(first, Ok(Some(reply::Body::Route(_)))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_light_read_passes_the_backlog_of_another_task_that_is_before_it_in_its_stream() {
+    let store = Store::for_scans().await;
+    let partition = Some(PartitionId::new("job", "store", 1).unwrap().to_wire());
+    let proof = Some(wire::open::Proof::LogEpoch(1));
+    let open = request::Body::Open(wire::Open { partition, proof, ..Default::default() });
+    let incarnation = store.rig.description(open).await.unwrap().incarnation;
+    let mut light = wire::Read { task: 1, ..store.ranges(0..1, 1) };
+    light.stores[0].incarnation = incarnation;
+    let large = |part: u32| store.ranges((0..100).map(|it| (part * 100 + it) * 7919 % ROWS), 10);
+    let reads = (0..24).map(large).chain([light]).map(request::Body::Read).collect();
+    let is_light = |reply| matches!(reply, reply::Body::Answers(it) if it.results.len() < 100);
+    let replies: Vec<_> = store.stream(reads, Arc::default()).map(is_light).collect().await;
+    assert_eq!(replies, [&[true][..], &[false; 24]].concat());
 }

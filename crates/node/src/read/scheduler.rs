@@ -1,0 +1,165 @@
+//! Decides when and where a read runs: see `journal/scheduler.md`.
+//!
+//! A *light* read runs at once, on its connection's thread. It is small, and its task is within its share. Any other
+//! is part of the node's *backlog*: it waits for a slot, holding only its request, and then runs on threads that give
+//! way to light reads and to flushes. Jobs get equal shares of the slots, and so do the tasks of each.
+//!
+//! Streams are read all the while. One is stopped only by a read that joins a flood, and until that has its slot.
+//! So a flood waits in its caller, and a backlog holds up no light read that is behind it in the socket.
+
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::task::AtomicWaker;
+use tidemark_env::{Class, CpuAccount, Env, run_turn};
+use tidemark_limits::{Claim, FairQueue, Front, Ticket};
+use tidemark_rpc::TURN;
+
+use super::ReadRequest;
+use crate::constants::{
+    BACKLOG_MEMORY_DIVISOR, LEAST_SLOTS, LIGHT_BURST_COST, LIGHT_SHARES, MAX_LIGHT_COST,
+    MAX_TASK_BACKLOG_COST, SLOT_COST, SLOTS_PER_THREAD,
+};
+
+thread_local! {
+    /// For how long the backlog has run since this thread last offered its core to others.
+    static BUSY: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+pub(crate) struct Scheduler {
+    /// A read holds as many permits as it costs, up to one slot's.
+    slots: FairQueue<String>,
+    /// A job floods if its waiting reads hold more.
+    backlog_bytes: u64,
+    /// The node is overloaded if more tasks wait than it has threads for them.
+    threads: usize,
+}
+
+/// Whether one stream may be read.
+#[derive(Default)]
+pub(crate) struct StreamGate {
+    stops: AtomicUsize,
+    resumed: AtomicWaker,
+}
+
+/// Keeps a stream from being read, until it is dropped.
+struct Stop(Arc<StreamGate>);
+
+/// A read's right to run. The default is a light read's, which always has it.
+#[derive(Default)]
+pub(crate) struct Slot(Option<Box<Backlogged>>);
+
+struct Backlogged {
+    claim: Claim<String>,
+    /// It came to an overloaded node, or with a flood.
+    gives_way: bool,
+    waiting: Option<(Ticket, Option<Stop>)>,
+    running: Option<Front>,
+}
+
+impl Scheduler {
+    pub fn new(threads: usize, memory_bytes: u64) -> Self {
+        let slots = (threads as u64 * SLOTS_PER_THREAD).max(LEAST_SLOTS);
+        Self {
+            slots: FairQueue::new(slots * SLOT_COST),
+            backlog_bytes: memory_bytes / BACKLOG_MEMORY_DIVISOR,
+            threads,
+        }
+    }
+
+    /// If it is, its task is charged for it.
+    pub fn is_light(&self, read: &ReadRequest<'_>) -> bool {
+        let (task, cost) = ((read.job, read.task), read.cost());
+        cost <= MAX_LIGHT_COST
+            && self.slots.try_pass(task, cost.div_ceil(LIGHT_SHARES), LIGHT_BURST_COST)
+    }
+
+    /// Adds `read` to the backlog.
+    pub fn queue(&self, gate: &Arc<StreamGate>, read: &ReadRequest<'_>) -> Slot {
+        let (cost, size_bytes) = (read.cost(), read.size_bytes());
+        let claim = Claim::new(Class::Upkeep, Some(read.job.into()), cost.min(SLOT_COST));
+        let claim = Claim { task: read.task, cost, size_bytes, ..claim };
+        let (ticket, ahead) = self.slots.join(claim.clone());
+        let floods =
+            ahead.task_cost >= MAX_TASK_BACKLOG_COST || ahead.user_bytes >= self.backlog_bytes;
+        let waiting = Some((ticket, floods.then(|| Stop::new(gate))));
+        let gives_way = floods || ahead.tasks > self.threads;
+        Slot(Some(Box::new(Backlogged { claim, gives_way, waiting, running: None })))
+    }
+
+    /// Waits until the read may run. One that has given its slot up has paid for it already.
+    pub async fn wait_for(&self, slot: &mut Slot) {
+        let Some(read) = slot.0.as_mut().filter(|read| read.running.is_none()) else { return };
+        let again = || (self.slots.join(Claim { cost: 0, ..read.claim.clone() }).0, None);
+        let (ticket, _stop) = read.waiting.take().unwrap_or_else(again);
+        read.running = Some(ticket.await);
+    }
+}
+
+impl Slot {
+    pub fn class(&self) -> Class {
+        if self.0.is_some() { Class::Backlog } else { Class::Light }
+    }
+
+    /// Whether its thread should offer its core to others after each turn. That costs the thread most of its
+    /// share of a full core, so a few tasks that are behind on a busy machine would never catch up.
+    pub fn gives_way(&self) -> bool {
+        self.0.as_ref().is_some_and(|read| read.gives_way)
+    }
+
+    /// Call it before the read waits for anything slower than the disk cache.
+    pub fn give_up(&mut self) {
+        self.0.iter_mut().for_each(|read| read.running = None);
+    }
+}
+
+/// Runs a read of the backlog in turns, which count for its job's `account`.
+pub(crate) fn in_turns<F: Future>(
+    env: Env,
+    (account, gives_way): (Option<CpuAccount>, bool),
+    read: F,
+) -> impl Future<Output = F::Output> {
+    let mut read = Box::pin(read);
+    poll_fn(move |cx| {
+        env.work_for(account.as_ref());
+        let began = env.now();
+        let polled = run_turn(Class::Backlog, began + TURN, || read.as_mut().poll(cx));
+        if gives_way {
+            let busy = BUSY.take() + (env.now() - began);
+            if busy < TURN { BUSY.set(busy) } else { env.yield_core() }
+        }
+        polled
+    })
+}
+
+impl StreamGate {
+    pub fn poll_open(&self, cx: &mut Context<'_>) -> Poll<()> {
+        if self.stops.load(Relaxed) > 0 {
+            self.resumed.register(cx.waker());
+            if self.stops.load(Acquire) > 0 {
+                return Poll::Pending;
+            }
+        }
+        Poll::Ready(())
+    }
+}
+
+impl Stop {
+    fn new(gate: &Arc<StreamGate>) -> Self {
+        gate.stops.fetch_add(1, Relaxed);
+        Self(gate.clone())
+    }
+}
+
+impl Drop for Stop {
+    fn drop(&mut self) {
+        if self.0.stops.fetch_sub(1, AcqRel) == 1 {
+            self.0.resumed.wake();
+        }
+    }
+}
