@@ -9,12 +9,10 @@ use crate::{Env, Instant, yield_now};
 pub enum Class {
     /// Small requests of tasks that are within their shares.
     Light,
-    /// Flushes, and all else that has no other class.
+    /// Flushes, compactions, and all else that has no other class.
     Upkeep,
     /// The reads of tasks that are behind.
     Backlog,
-    /// Compactions, whose rate is paced.
-    Spare,
 }
 
 thread_local! {

@@ -291,6 +291,8 @@ pub const MAX_ORPHAN_SCAN_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// A tree at rest has no more runs.
 pub const TARGET_RUNS: usize = 8;
+/// A tree with so many has flushed again during a compaction, and is two flushes from its cap and a write stall.
+pub const DUE_RUNS: usize = TARGET_RUNS + 2;
 /// A tree gets one more run for each of these sizes, in flushes, that it exceeds. Otherwise its
 /// write amplification would pass 8.
 pub const EXTRA_RUN_FLUSHES: [f64; 2] = [1000.0, 4500.0];

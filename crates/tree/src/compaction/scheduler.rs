@@ -17,8 +17,8 @@ use super::picker;
 use super::stats::CompactionStats;
 use super::subcompaction::{compact_in_parts, parts_of};
 use crate::constants::{
-    BACKGROUND_QUEUE_POLL, CORRUPT_RUN_QUARANTINE, MAX_MERGING_FLUSH_BYTES, READ_TRIGGER_INTERVAL,
-    TARGET_RUNS,
+    BACKGROUND_QUEUE_POLL, CORRUPT_RUN_QUARANTINE, DUE_RUNS, MAX_MERGING_FLUSH_BYTES,
+    READ_TRIGGER_INTERVAL, TARGET_RUNS,
 };
 use crate::error::Error;
 use crate::format::{FlushId, MAX_RUNS, PartitionMeta, SstId, TreeSettings};
@@ -57,6 +57,8 @@ struct Compaction {
     is_urgent: bool,
     /// What it asks of the pacer.
     demand: Option<GaugeGuard>,
+    /// Its tree has [`DUE_RUNS`], or it is urgent.
+    due: Option<GaugeGuard>,
     /// Its tree has no free run slot, and the node no disk cache.
     overdue: Option<GaugeGuard>,
     _upcoming: Upcoming,
@@ -221,6 +223,7 @@ impl CompactionScheduler {
                 staged: None,
                 is_urgent,
                 demand: None,
+                due: None,
                 overdue: None,
                 _upcoming,
                 _debt,
@@ -229,7 +232,9 @@ impl CompactionScheduler {
         }
         let State { running, stats, .. } = &mut *state;
         let is_overdue = version.runs.len() == MAX_RUNS && io.resources.disk.is_none();
-        for Compaction { inputs, is_urgent, demand, overdue, .. } in running {
+        for Compaction { inputs, is_urgent, demand, due, overdue, .. } in running {
+            let is_due = *is_urgent || version.runs.len() >= DUE_RUNS;
+            *due = is_due.then(|| io.resources.compactions.due.add(1));
             *overdue = is_overdue.then(|| io.resources.gets.overdue_compactions.add(1));
             let free_run_slots = if *is_urgent { 0 } else { MAX_RUNS - version.runs.len() };
             let mut within = stats.time_to_compact(free_run_slots.min(MAX_RUNS - TARGET_RUNS - 1));

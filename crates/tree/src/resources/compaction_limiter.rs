@@ -30,6 +30,9 @@ pub struct CompactionLimiter {
     /// The input of the compactions that are waiting or running.
     pub debt_bytes: Gauge,
     pub running: Gauge,
+    /// Those whose trees are running out of run slots. While there are any, all rank with flushes for the CPU,
+    /// since they share threads and memory. Otherwise they give way to all other work.
+    pub due: Gauge,
 }
 
 impl CompactionLimiter {
@@ -45,6 +48,7 @@ impl CompactionLimiter {
             file_bytes: config.file_bytes as u64,
             debt_bytes: Gauge::default(),
             running: Gauge::default(),
+            due: Gauge::default(),
         }
     }
 

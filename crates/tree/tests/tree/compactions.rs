@@ -1,8 +1,11 @@
 //! Debt, and the order of compactions.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
+use tidemark_env::{Env, Instant, Platform, Pool};
 use tidemark_limits::MemoryLedger;
 use tidemark_protocol::{Direction, KeyRange, PartitionId, Prefix, Settings, Timestamp};
 use tidemark_tree::{Config, PartitionMeta, Writer};
@@ -28,6 +31,56 @@ async fn with_compactions_stopped_flushes_go_on_at_twelve_runs_and_a_rising_dela
     assert!(node.metric("max_runs") <= 8);
     assert_eq!((writer.delay(100_000), node.metric("compaction_debt_bytes")), (Duration::ZERO, 0));
     assert_eq!(all_rows(&writer.view().unwrap()).await.unwrap().len(), 300);
+}
+
+/// Counts how often its threads offer their core to others.
+struct Yields(Env, AtomicU64);
+
+impl Platform for Yields {
+    fn now(&self) -> Instant {
+        self.0.now()
+    }
+
+    fn wall_clock_ms(&self) -> u64 {
+        self.0.wall_clock_ms()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.0.sleep(duration)
+    }
+
+    fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>) {
+        self.0.detach_on(pool, task);
+    }
+
+    fn yield_core(&self) {
+        self.1.fetch_add(1, Relaxed);
+    }
+
+    fn random(&self) -> u64 {
+        self.0.random()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_compaction_gives_way_to_other_threads_unless_a_tree_is_running_out_of_run_slots() {
+    for (runs, gives_way) in [(9, true), (10, false)] {
+        let (world, yields) = (World::new(1), Arc::new(Yields(Env::seeded(1), 0.into())));
+        let world = World { env: Env::new(yields.clone()), ..world };
+        let node = world.node(&Config::default(), None);
+        node.forest.limit_compactions(Some(0));
+        let writer = node.claim().await;
+        for _ in 0..runs {
+            put(&writer, 0..10_000).await.unwrap();
+        }
+        assert_eq!(node.metric("max_runs"), runs);
+        yields.1.store(0, Relaxed);
+        node.forest.limit_compactions(None);
+        while node.metric("max_runs") == runs {
+            world.env.sleep(Duration::from_millis(1)).await;
+        }
+        assert_eq!(yields.1.load(Relaxed) > 0, gives_way, "with {runs} runs");
+    }
 }
 
 /// The flushes need a quarter of the GETs, for the runs that they merge and for compactions.
