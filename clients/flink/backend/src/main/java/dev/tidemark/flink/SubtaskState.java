@@ -19,6 +19,7 @@ import dev.tidemark.flink.store.StoreNames;
 import dev.tidemark.flink.table.Catalog;
 import dev.tidemark.flink.timers.TimerQueues;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -118,6 +119,7 @@ final class SubtaskState<K> {
     }
     return SharedClient.forState(
         settings.client(wanted.getBytes()).withReadZone(zone),
+        settings.spill(Path.of(environment.getTaskManagerInfo().getTmpDirectories()[0])),
         offHeap.orElse(MemorySize.MAX_VALUE).getBytes());
   }
 

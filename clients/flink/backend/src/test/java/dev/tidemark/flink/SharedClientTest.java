@@ -8,6 +8,7 @@ import dev.tidemark.client.Client;
 import dev.tidemark.client.ClientConfig;
 import dev.tidemark.client.Credentials;
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.client.SpillConfig;
 import dev.tidemark.flink.cluster.SharedClient;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
@@ -20,7 +21,8 @@ import org.junit.jupiter.api.Test;
 class SharedClientTest {
   private static Client use(int memoryMib) {
     try (var shared =
-        SharedClient.forState(DevCluster.shared().config(memoryMib << 20), Long.MAX_VALUE)) {
+        SharedClient.forState(
+            DevCluster.shared().config(memoryMib << 20), SpillConfig.NO_TAILS, Long.MAX_VALUE)) {
       return shared.client;
     }
   }
@@ -34,9 +36,9 @@ class SharedClientTest {
 
   @Test
   void jobsThatDifferOnlyInTheirMemoryShareTheLargest() {
-    try (var small = SharedClient.forState(config(20, 101), Long.MAX_VALUE);
-        var large = SharedClient.forState(config(30, 101), Long.MAX_VALUE);
-        var apart = SharedClient.forState(config(30, 102), Long.MAX_VALUE)) {
+    try (var small = SharedClient.forState(config(20, 101), SpillConfig.NO_TAILS, Long.MAX_VALUE);
+        var large = SharedClient.forState(config(30, 101), SpillConfig.NO_TAILS, Long.MAX_VALUE);
+        var apart = SharedClient.forState(config(30, 102), SpillConfig.NO_TAILS, Long.MAX_VALUE)) {
       assertSame(small.client.memory(), large.client.memory());
       assertEquals(30 << 20, small.client.memory().budgetBytes());
       assertNotSame(large.client.memory(), apart.client.memory());

@@ -20,6 +20,7 @@ import org.apache.flink.api.common.state.StateDescriptor;
 import org.apache.flink.api.common.state.ValueStateDescriptor;
 import org.apache.flink.api.common.typeutils.base.IntSerializer;
 import org.apache.flink.api.common.typeutils.base.StringSerializer;
+import org.apache.flink.configuration.MemorySize;
 import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
 import org.apache.flink.runtime.state.IncrementalRemoteKeyedStateHandle;
 import org.apache.flink.runtime.state.KeyedStateHandle;
@@ -185,11 +186,32 @@ class WriteBackTest {
     assertEquals(allBytes * 7 / 8, job.gauge("heapBytes"));
   }
 
+  @Test
+  void writesWaitInAFileWhileObjectStorageIsAway() throws Exception {
+    try (var dev = new DevCluster("--nodes=1", "--", "--threads=2", "--lease=60s")) {
+      neighbours.join(job.config).set(TidemarkOptions.NODES, dev.nodes());
+      var subtask = job.sync();
+      int keys = 500;
+      dev.signalStorage("STOP");
+      for (int key = 0; key < keys; key++) {
+        state(subtask, key, VALUE).update(new byte[50_000 + key]);
+      }
+      assertTrue(job.gauge("tailBytes") > Settings.MIN_MEMORY_BYTES);
+      for (int key = 0; key < keys; key++) {
+        assertEquals(50_000 + key, state(subtask, key, VALUE).value().length);
+      }
+      dev.signalStorage("CONT");
+      assertEquals(keys, job.storedRows(job.checkpoint(subtask, 1)));
+      job.end();
+    }
+  }
+
   /** The rows that it loses are those of earlier calls, which the job takes for written. */
   @Test
   void aFlushThatStopsHalfWayFailsTheTaskAndAllLaterCheckpoints() throws Exception {
     try (var dev = new DevCluster("--nodes=1", "--", "--threads=2", "--lease=60s")) {
       neighbours.join(job.config).set(TidemarkOptions.NODES, dev.nodes());
+      job.config.set(TidemarkOptions.TAIL_FILE, MemorySize.ZERO);
       var subtask = job.sync();
       var value = state(subtask, 0, VALUE);
       dev.signalStorage("STOP");

@@ -10,6 +10,7 @@ import dev.tidemark.client.ClientConfig;
 import dev.tidemark.client.Credentials;
 import dev.tidemark.client.DirectMemory;
 import dev.tidemark.client.Failure;
+import dev.tidemark.client.SpillConfig;
 import dev.tidemark.streams.assignment.InstanceZone;
 import dev.tidemark.streams.config.JobSettings;
 import dev.tidemark.streams.internals.StreamsVersion;
@@ -92,12 +93,6 @@ public final class TidemarkConfig extends AbstractConfig {
   static final String STREAMS_PROTOCOL_CONSUMER = "dev.tidemark.streams.StreamsProtocolConsumer";
 
   private static final long HEAP_SHARE_BYTES = Runtime.getRuntime().maxMemory() / 4;
-
-  /** By default, the tails' file has up to 8 times the memory. */
-  private static final int TAIL_FILE_PER_MEMORY = 8;
-
-  /** An instance that would get more has memory for seconds of writes, and gains little. */
-  private static final long MAX_DEFAULT_TAIL_FILE_BYTES = 1 << 30;
 
   private static final ConfigDef DEFINITIONS =
       new ConfigDef()
@@ -281,7 +276,7 @@ public final class TidemarkConfig extends AbstractConfig {
   private long tailFileBytes() {
     Long bytes = getLong(TAIL_FILE_BYTES);
     if (bytes == null) {
-      return Math.min(TAIL_FILE_PER_MEMORY * client.memoryBytes(), MAX_DEFAULT_TAIL_FILE_BYTES);
+      return SpillConfig.usualTailBytes(client.memoryBytes());
     }
     atLeast(0).ensureValid(TAIL_FILE_BYTES, bytes);
     return bytes;

@@ -3,6 +3,7 @@ package dev.tidemark.flink.cluster;
 import dev.tidemark.client.Client;
 import dev.tidemark.client.ClientConfig;
 import dev.tidemark.client.MemoryBudget;
+import dev.tidemark.client.SpillConfig;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -54,12 +55,15 @@ public final class SharedClient implements AutoCloseable {
     }
   }
 
-  /** For a subtask's state. The memory of all such clients stays within {@code offHeapBytes}. */
-  public static SharedClient forState(ClientConfig config, long offHeapBytes) {
+  /**
+   * For a subtask's state. The memory of all such clients stays within {@code offHeapBytes}. Those
+   * that share memory share the first one's file too.
+   */
+  public static SharedClient forState(ClientConfig config, SpillConfig spill, long offHeapBytes) {
     synchronized (ENTRIES) {
       if (!ENTRIES.containsKey(config)) {
         List.copyOf(ENTRIES.values()).forEach(Entry::closeIfIdle);
-        ENTRIES.put(config, new Entry(newClient(config, offHeapBytes)));
+        ENTRIES.put(config, new Entry(newClient(config, spill, offHeapBytes)));
       }
       ENTRIES.get(config).hasState = true;
       return new SharedClient(config);
@@ -70,7 +74,7 @@ public final class SharedClient implements AutoCloseable {
    * Jobs that differ only in their memory share the largest that any has asked for. Others get
    * their own while there is room, so that one cluster's outage cannot fill another's.
    */
-  private static Client newClient(ClientConfig config, long offHeapBytes) {
+  private static Client newClient(ClientConfig config, SpillConfig spill, long offHeapBytes) {
     var others = ENTRIES.values().stream().filter(it -> it.hasState).map(it -> it.client).toList();
     var budgets = others.stream().map(Client::memory).distinct();
     long freeBytes = offHeapBytes - budgets.mapToLong(MemoryBudget::budgetBytes).sum();
@@ -83,7 +87,7 @@ public final class SharedClient implements AutoCloseable {
       host = others.stream().max(Comparator.comparingLong(it -> it.memory().budgetBytes()));
     }
     if (host.isEmpty()) {
-      return new Client(config);
+      return new Client(config, () -> false, spill);
     }
     long moreBytes = Math.min(wantedBytes - host.get().memory().budgetBytes(), freeBytes);
     host.get().growMemory(Math.max(0, moreBytes));

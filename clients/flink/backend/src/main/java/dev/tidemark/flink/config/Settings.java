@@ -4,6 +4,7 @@ import dev.tidemark.client.Client;
 import dev.tidemark.client.ClientConfig;
 import dev.tidemark.client.Credentials;
 import dev.tidemark.client.Failure;
+import dev.tidemark.client.SpillConfig;
 import java.io.Serializable;
 import java.nio.file.Path;
 import java.util.List;
@@ -107,6 +108,7 @@ public final class Settings implements Serializable {
       }
       // Flink parses a value only when it is read.
       get(TidemarkOptions.SYNC);
+      get(TidemarkOptions.TAIL_FILE);
       get(TidemarkOptions.NATIVE_SAVEPOINTS);
       // A JobManager checks too, and needs none of the TaskManagers' memory.
       Client.check(client(MIN_MEMORY_BYTES));
@@ -129,6 +131,14 @@ public final class Settings implements Serializable {
         "tidemark.zone is \"%s\", but a zone has 1 to 63 of A-Za-z0-9._-",
         zone);
     return zone == null ? null : zone.toLowerCase(Locale.ROOT);
+  }
+
+  /** With the tails' file in {@code folder}. */
+  public SpillConfig spill(Path folder) {
+    var size = get(TidemarkOptions.TAIL_FILE);
+    long memoryBytes = get(TidemarkOptions.MEMORY).getBytes();
+    return new SpillConfig(
+        folder, size == null ? SpillConfig.usualTailBytes(memoryBytes) : size.getBytes());
   }
 
   public ClientConfig client(long memoryBytes) {

@@ -42,6 +42,8 @@ public final class TidemarkOptions {
       key("tidemark.shards").intType().noDefaultValue();
   public static final ConfigOption<MemorySize> MEMORY =
       key("tidemark.memory").memoryType().defaultValue(MemorySize.ofMebiBytes(256));
+  public static final ConfigOption<MemorySize> TAIL_FILE =
+      key("tidemark.tail.file").memoryType().noDefaultValue();
   public static final ConfigOption<SyncState> SYNC =
       key("tidemark.sync").enumType(SyncState.class).defaultValue(SyncState.TIDEMARK);
   public static final ConfigOption<NativeSavepoints> NATIVE_SAVEPOINTS =
