@@ -104,7 +104,8 @@ public final class Partition implements RowReader, AutoCloseable {
 
   /**
    * The same for single rows and prefixes. Neighbours in the list may share a node's disk read. In
-   * a family it returns what {@link #peek(byte[])} would for each single row. Others are null.
+   * a family it returns what {@link #peek(byte[])} would for each single row, and {@link
+   * Row#ABSENT} for each prefix that is known to have none. Others are null.
    */
   public Row[] prefetchAll(List<Wanted> wanted) {
     var known = new Row[wanted.size()];

@@ -79,7 +79,14 @@ class FamilyTest {
       case 9 ->
           partition.prefetchAll(
               List.of(Wanted.key(bytes(key(25))), Wanted.prefix(bytes(prefix(25)))));
-      case 10 -> partition.state.evict(2 + random.nextInt(30));
+      case 10 -> {
+        // At first the cache stays complete, if it has the memory.
+        if (time > 2000) {
+          partition.state.evict(2 + random.nextInt(30));
+        } else {
+          clear(prefix(20));
+        }
+      }
       default -> {
         partition.commit();
         assertTrue(random.nextInt(20) > 0 || partition.flush(DevCluster.LIMIT));
@@ -91,6 +98,12 @@ class FamilyTest {
     var value = random.nextInt(5) == 0 ? null : "v" + random.nextInt();
     partition.put(bytes(key), bytes(value), ++time);
     model.compute(key, (same, old) -> value == null ? null : new Stored(value, time));
+  }
+
+  private void clear(String prefix) {
+    var rows = model.subMap(prefix, prefix + "z");
+    rows.keySet().forEach(key -> partition.put(bytes(key), null, time));
+    rows.clear();
   }
 
   private void get(String key) {

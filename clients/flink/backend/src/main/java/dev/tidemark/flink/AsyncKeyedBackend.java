@@ -115,6 +115,11 @@ final class AsyncKeyedBackend<K> implements AsyncKeyedStateBackend<K> {
         serializer,
         new TimerQueues.Upcoming() {
           @Override
+          public boolean isListening() {
+            return prefetcher.isNeeded();
+          }
+
+          @Override
           public void accept(int keyGroup, Supplier<List<?>> timers) {
             prefetcher.onTimers(keyGroup, serializer, timers);
           }

@@ -9,10 +9,12 @@ import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.sync.SyncContext;
 import dev.tidemark.flink.sync.SyncState;
 import dev.tidemark.flink.table.Schema;
+import dev.tidemark.flink.timers.TimerQueues;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.RunnableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.flink.api.common.state.State;
@@ -96,7 +98,17 @@ final class SyncKeyedBackend<K> extends VersionedKeyedBackend<K> {
     return subtask.timers(
         name,
         serializer,
-        (keyGroup, upcoming) -> prefetcher.onTimers(keyGroup, serializer, upcoming));
+        new TimerQueues.Upcoming() {
+          @Override
+          public boolean isListening() {
+            return prefetcher.isNeeded();
+          }
+
+          @Override
+          public void accept(int keyGroup, Supplier<List<?>> timers) {
+            prefetcher.onTimers(keyGroup, serializer, timers);
+          }
+        });
   }
 
   @Override

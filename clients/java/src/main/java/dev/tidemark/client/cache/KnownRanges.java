@@ -10,6 +10,7 @@ import dev.tidemark.client.Range;
 import dev.tidemark.client.Row;
 import dev.tidemark.client.Slice;
 import dev.tidemark.client.pages.PagePool;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -25,6 +26,9 @@ import java.util.function.Supplier;
  * <p>Single keys are in a hash table, the spans of each declared prefix in another, and all other
  * spans in one tree. A key may be in all three, and a write goes to each. All rows are off the
  * heap, in one {@link EntryLog}, and reads return copies.
+ *
+ * <p>A family's rows are read by their prefixes, so it needs no tree to know that it began empty.
+ * Until its first eviction it takes in every write, and what it lacks does not exist.
  *
  * <p>Where a method takes {@code dead}, no reader needs the rows written up to that stream time.
  */
@@ -48,12 +52,24 @@ public final class KnownRanges {
   /** See {@link #peek}. */
   private boolean isPeeking;
 
+  /** It has each of a family's rows, unless that lies in a gap beside its prefix's spans. */
+  private boolean isComplete;
+
   public KnownRanges(KeyRules rules, PartitionCounters counters, PagePool pool) {
     this.rules = rules;
     this.counters = counters;
     log = new EntryLog(pool, new Entries());
     keys = new KnownKeys(pool, log);
     spans = new SpanDirectory(this, pool);
+  }
+
+  /** The partition is empty, and so is wholly known until something is evicted. */
+  public void learnAllEmpty() {
+    if (rules.isFamily) {
+      isComplete = true;
+    } else {
+      learn(new Slice(Range.ALL, false, List.of()), null, false);
+    }
   }
 
   /** The memory that it holds. */
@@ -74,9 +90,10 @@ public final class KnownRanges {
       noteHit(entry, row.sizeBytes());
       return row;
     }
-    var span = spanOf(key);
+    var own = spansOfPrefix(key);
+    var span = spanOf(own, key);
     if (span == null) {
-      return null;
+      return isComplete && (own == null || own.isEmpty()) ? Row.ABSENT : null;
     }
     int at = span.rows.search(key);
     var row = at < 0 ? Row.ABSENT : span.rows.rowAt(at, key);
@@ -88,7 +105,7 @@ public final class KnownRanges {
   public boolean expect(byte[] key) {
     long entry = keys.find(key);
     if (entry == EntryTable.NONE) {
-      var span = spanOf(key);
+      var span = spanOf(spansOfPrefix(key), key);
       if (span == null) {
         return false;
       }
@@ -119,10 +136,27 @@ public final class KnownRanges {
   /** The same, but it goes on to no further span once it has copied {@code limitBytes}. */
   public Slice read(Range range, boolean reverse, int limit, long limitBytes, long dead) {
     var own = spansOfPrefix(range.start());
+    if (isKnownEmpty(own, range)) {
+      return new Slice(range, reverse, new ArrayList<>());
+    }
     var slice = own == null ? null : own.read(range, reverse, limit, limitBytes, dead);
     return slice != null
         ? slice
         : spans.ordered.read(range, reverse, limit, limitBytes, deadAnywhere(dead));
+  }
+
+  /** Whether the range lies in a prefix that a complete cache has nothing of. */
+  private boolean isKnownEmpty(SpanIndex own, Range range) {
+    var prefix = isComplete && (own == null || own.isEmpty()) ? rules.declaredPrefix(range) : null;
+    return prefix != null && rowWithoutSuffix(prefix).isEmpty();
+  }
+
+  /** That is among the single keys. */
+  private List<Row> rowWithoutSuffix(Prefix prefix) {
+    var key = Arrays.copyOf(prefix.key, prefix.length);
+    long entry = keys.find(key);
+    var row = entry == EntryTable.NONE ? Row.ABSENT : keys.row(entry, key);
+    return row.value == null ? List.of() : List.of(row);
   }
 
   /** A family's ordered spans have rows of several members, and {@code dead} is only one's. */
@@ -142,6 +176,9 @@ public final class KnownRanges {
    */
   public Count count(Range range, boolean reverse, int limit) {
     var own = spansOfPrefix(range.start());
+    if (isKnownEmpty(own, range)) {
+      return new Count(0, null);
+    }
     int rows = 0;
     while (range != null && rows < limit) {
       var span = own == null ? null : own.first(range, reverse);
@@ -173,25 +210,51 @@ public final class KnownRanges {
    * then forgets those before, or a busy key's history would push other keys out.
    */
   public void keepLast(int rows) {
-    keptRows = rows;
+    // In a family, other members may be read in another way.
+    keptRows = rules.isFamily ? Integer.MAX_VALUE : rows;
   }
 
   /** Applies a put or a delete wherever its key is known. */
   public void write(Row row, long dead) {
     log.compact();
-    long entry = keys.find(row.key);
-    if (entry != EntryTable.NONE) {
-      keys.replace(entry, row);
+    var prefix = rules.isFamily ? rules.prefix(row.key) : null;
+    boolean standsAlone = prefix != null && rules.standsAlone(prefix);
+    writeSingle(row, standsAlone);
+    var own = prefix == null ? spansOfPrefix(row.key) : spansOfDeclared(prefix);
+    if (isComplete && !standsAlone && row.value != null && (own == null || own.isEmpty())) {
+      expectedWriteBytes = SpanEntry.sizeOf(row);
+      own = learn(new Slice(whole(prefix), false, rowWithoutSuffix(prefix)), prefix, false);
     }
-    var own = spansOfPrefix(row.key);
     if (own != null) {
       own.write(row, dead);
+    }
+    if (own != null && isComplete && row.value == null) {
+      own.forgetIfAllEmpty();
     }
     if (own != null && row.value != null) {
       int size = SpanEntry.sizeOf(row);
       expectedWriteBytes = size <= MAX_EXPECTED_WRITE_BYTES ? size : 0;
     }
     spans.ordered.write(row, deadAnywhere(dead));
+  }
+
+  /** A family's row that {@code standsAlone} is always taken in, since that costs little. */
+  private void writeSingle(Row row, boolean standsAlone) {
+    long entry = keys.find(row.key);
+    if (entry == EntryTable.NONE) {
+      if (standsAlone && row.value != null) {
+        keys.add(row);
+      }
+    } else if (isComplete && standsAlone && row.value == null) {
+      keys.table.remove(entry);
+      log.free(entry);
+    } else {
+      keys.replace(entry, row);
+    }
+  }
+
+  private static Range whole(Prefix prefix) {
+    return new Range(Arrays.copyOf(prefix.key, prefix.length), prefix.end());
   }
 
   /** Takes in the present row of a key, or its absence. */
@@ -213,8 +276,7 @@ public final class KnownRanges {
 
   /** Takes in that a declared prefix has no rows. Within a {@link #peek}, that is a prefetch. */
   public void learnEmpty(Prefix prefix) {
-    var all = new Range(Arrays.copyOf(prefix.key, prefix.length), prefix.end());
-    learn(new Slice(all, false, List.of()), prefix, isPeeking);
+    learn(new Slice(whole(prefix), false, List.of()), prefix, isPeeking);
     if (isPeeking) {
       counters.prefetches.increment();
     }
@@ -222,6 +284,7 @@ public final class KnownRanges {
 
   /** Evicts the spans that start in {@code range}. */
   public void forget(Range range, Prefix prefix) {
+    isComplete = false;
     spansFor(prefix).forget(range);
     log.compact();
   }
@@ -233,6 +296,7 @@ public final class KnownRanges {
 
   /** Forgets all, and gives its memory back. */
   public void clear() {
+    isComplete = false;
     keys.table.clear();
     spans.clear();
     log.clear();
@@ -262,12 +326,14 @@ public final class KnownRanges {
 
   /** Null if {@code key} has no declared prefix, or none has spans. */
   private SpanIndex spansOfPrefix(byte[] key) {
-    var prefix = spans.hasPrefixes() ? rules.prefix(key) : null;
-    return prefix != null && !rules.isSingle(prefix) ? spans.of(prefix) : null;
+    return spans.hasPrefixes() ? spansOfDeclared(rules.prefix(key)) : null;
   }
 
-  private Span spanOf(byte[] key) {
-    var own = spansOfPrefix(key);
+  private SpanIndex spansOfDeclared(Prefix prefix) {
+    return spans.hasPrefixes() && !rules.isSingle(prefix) ? spans.of(prefix) : null;
+  }
+
+  private Span spanOf(SpanIndex own, byte[] key) {
     var span = own == null ? null : own.spanOf(key);
     return span != null ? span : spans.ordered.spanOf(key);
   }
@@ -284,6 +350,7 @@ public final class KnownRanges {
 
     @Override
     public void evict(long entry) {
+      isComplete = false;
       if (log.kind(entry) == EntryLog.Kind.KEY) {
         keys.table.remove(entry);
         log.free(entry);

@@ -32,6 +32,21 @@ public final class SpanIndex {
     return spans.containing(key);
   }
 
+  boolean isEmpty() {
+    return spans.lower(null) == null;
+  }
+
+  /** Removes a declared prefix's one span, if that says only that the prefix has no rows. */
+  void forgetIfAllEmpty() {
+    var span = spans.lower(null);
+    if (span != null
+        && span.rows.count == 0
+        && span.range.start().length == prefix.length
+        && span.range.endsAt(prefix.end())) {
+      remove(span);
+    }
+  }
+
   /** See {@link KnownRanges#read}. */
   Slice read(Range range, boolean reverse, int limit, long limitBytes, long dead) {
     var span = first(range, reverse);

@@ -19,8 +19,8 @@ import dev.tidemark.client.filter.KeyFilter;
 import dev.tidemark.client.route.Router;
 import dev.tidemark.client.state.PartitionState;
 import dev.tidemark.client.transport.CallError;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -48,14 +48,19 @@ public final class FilterKeeper {
 
   /** Of a node's latest answers for one member of a family, or for a store. */
   private static final class Sample {
+    final long member;
     int answers;
     int emptyAnswers;
 
     /** Most have been empty, since the filter was last given up. */
     boolean wantsFilter;
+
+    Sample(long member) {
+      this.member = member;
+    }
   }
 
-  private final Map<Long, Sample> samples = new HashMap<>();
+  private final List<Sample> samples = new ArrayList<>(1);
 
   /** Since the last review. */
   private long probes;
@@ -82,8 +87,18 @@ public final class FilterKeeper {
 
   /** Whether most reads of the key's member have found nothing, even if no filter has room. */
   boolean isWanted(byte[] key) {
-    var sample = samples.get(owner.rules.memberOf(key));
-    return sample != null && sample.wantsFilter;
+    return sampleOf(key).wantsFilter;
+  }
+
+  private Sample sampleOf(byte[] key) {
+    long member = owner.rules.memberOf(key);
+    for (var sample : samples) {
+      if (sample.member == member) {
+        return sample;
+      }
+    }
+    samples.add(new Sample(member));
+    return samples.get(samples.size() - 1);
   }
 
   /** See {@link KeyFilter#excludes}. Members that do not want it do not count against it. */
@@ -98,7 +113,7 @@ public final class FilterKeeper {
    * A node has answered a read. A filter is loaded once three quarters of a sample found nothing.
    */
   void noteAnswer(byte[] key, boolean isEmpty) {
-    var sample = samples.computeIfAbsent(owner.rules.memberOf(key), member -> new Sample());
+    var sample = sampleOf(key);
     if (sample.wantsFilter) {
       return;
     }

@@ -155,8 +155,13 @@ public final class PartitionReader {
 
   /** Null if that needs a node. Needs the lock. */
   public Row knownRow(byte[] key) {
+    // Where most keys are absent, the filter spares the cache's search.
+    boolean filtersFirst = rules.isFamily && keyFilter.isWhole() && keyFilter.isWanted(key);
+    if (filtersFirst && isFilteredOut(key)) {
+      return Row.ABSENT;
+    }
     var row = cache.get(key);
-    if (row == null && isFilteredOut(key)) {
+    if (row == null && !filtersFirst && isFilteredOut(key)) {
       return Row.ABSENT;
     }
     if (row == null && (row = overlay.get(key)) != null) {
@@ -166,6 +171,9 @@ public final class PartitionReader {
   }
 
   private boolean isFilteredOut(byte[] key) {
+    if (rules.isFamily && keyFilter.isWhole()) {
+      return keyFilter.excludes(new Prefix(key, key.length), dead(key));
+    }
     var prefix = prefixFilter.isWhole() ? rules.prefix(key) : null;
     return (prefix != null && !rules.isSingle(prefix) && isFilteredOut(prefix))
         || (keyFilter.isWhole() && keyFilter.excludes(new Prefix(key, key.length), dead(key)));
@@ -180,7 +188,8 @@ public final class PartitionReader {
     boolean isAbsent = prefixFilter.excludes(rules.withoutTag(declared), dead(declared.key));
     // Once it is written it passes the filter. The overlay then knows a key, but not all of a
     // prefix.
-    if (isAbsent && owner.mayCacheMore()) {
+    // A family's owner has a cache of its own above this, for the rows that it reads again soon.
+    if (isAbsent && !rules.isFamily && owner.mayCacheMore()) {
       cache.learnEmpty(declared);
     }
     return isAbsent;
@@ -345,7 +354,10 @@ public final class PartitionReader {
     return new Wanted(key, prefix, rules.isSingle(prefix), 0);
   }
 
-  /** Fills in the {@code known} rows of those that are single keys. */
+  /**
+   * Fills in the {@code known} rows, as {@link dev.tidemark.client.Partition#prefetchAll} returns
+   * them.
+   */
   public void prefetch(List<Wanted> starts, Row[] known) {
     int most = keysPerRequest();
     int cached = 0;
@@ -361,7 +373,7 @@ public final class PartitionReader {
           if (isNew
               && (isKey
                   ? addKey(prefetch, start, known, next)
-                  : addPrefix(prefetch, starts.get(next)))) {
+                  : addPrefix(prefetch, starts.get(next), known, next))) {
             coming.put(prefix, prefetch);
             prefetch.prefixes.add(prefix);
           } else if (isNew) {
@@ -435,8 +447,11 @@ public final class PartitionReader {
     return row == null;
   }
 
-  /** Asks for the rows that reads are likely to need. Returns false if all are known. */
-  private boolean addPrefix(Prefetch prefetch, Wanted wanted) {
+  /**
+   * Asks for the rows that reads are likely to need. Returns false if all are known. If there are
+   * none, it says so in {@code results}.
+   */
+  private boolean addPrefix(Prefetch prefetch, Wanted wanted, Row[] results, int at) {
     var start = wanted.start();
     var prefix = wanted.prefix();
     var end = prefetchEnd(prefix);
@@ -447,6 +462,7 @@ public final class PartitionReader {
     var plan = wanted.rows() == 0 ? depth.plan() : new PrefetchDepth.Plan(false, wanted.rows());
     var known = cache.peek(() -> cache.count(new Range(start, end), plan.reverse(), plan.rows()));
     if (known.rest() == null || cache.peek(() -> isFilteredOut(known.rest()))) {
+      results[at] = known.rows() == 0 ? Row.ABSENT : null;
       return false;
     }
     prefetch.fill.addRange(known.rest(), plan.reverse(), plan.rows() - known.rows(), prefix);

@@ -5,8 +5,6 @@ import dev.tidemark.client.Failure;
 import dev.tidemark.client.KeyRules;
 import dev.tidemark.client.MemoryBudget;
 import dev.tidemark.client.PartitionCounters;
-import dev.tidemark.client.Range;
-import dev.tidemark.client.Slice;
 import dev.tidemark.client.Wire;
 import dev.tidemark.client.Wire.Cut;
 import dev.tidemark.client.Wire.Description;
@@ -85,8 +83,7 @@ public final class PartitionState implements MemoryBudget.User {
     prefixFilter = new KeyFilter(true, overlay, memory, pool);
     boolean wasEmptied = opened.getSettings().getWithoutLog() && opened.getOpenedAtSnapshot() == 0;
     if (opened.getDurable() == 0 || wasEmptied) {
-      // An empty store is wholly known, until something is evicted.
-      cache.learn(new Slice(Range.ALL, false, List.of()), null, false);
+      cache.learnAllEmpty();
     }
     tail = new Tail(opened.getDurable(), opened.getLastSnapshot());
   }

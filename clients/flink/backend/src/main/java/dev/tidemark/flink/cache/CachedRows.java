@@ -333,8 +333,8 @@ public final class CachedRows {
   }
 
   /**
-   * Starts to fetch what the cache cannot answer of these. It takes in the single rows that the
-   * partition knows, so that their reads need not ask that again.
+   * Starts to fetch what the cache cannot answer of these. It takes in the single rows and the
+   * empty collections that the partition knows, so that their reads need not ask that again.
    */
   public void prefetch(List<Hint> hints) {
     synchronized (cache) {
@@ -373,24 +373,26 @@ public final class CachedRows {
     return switch (hint.kind()) {
       case VALUE -> Wanted.key(hint.prefix().bytes);
       case ENTRY -> Wanted.key(hint.entry().bytes);
-      case COLLECTION -> Wanted.prefix(hint.prefix().bytes);
+      case LIST, MAP -> Wanted.prefix(hint.prefix().bytes);
       case KEY -> Wanted.firstRows(hint.prefix().bytes, MAX_KEY_ROWS);
     };
   }
 
   /** Nothing has been written or evicted since {@link #isCached} said no. */
   private void learn(Hint hint, byte[] stored) {
-    Slot slot;
-    if (hint.kind() == Hint.Kind.VALUE) {
-      var value = slot(hint.prefix(), ValueSlot::new);
-      value.learn(stored);
-      slot = value;
-    } else {
-      var map = slot(hint.prefix(), MapSlot::new);
-      map.learn(hint.entry(), stored);
-      map.keepForRead(hint.entry());
-      slot = map;
+    switch (hint.kind()) {
+      case VALUE -> learn(hint, ValueSlot::new, value -> value.learn(stored));
+      case LIST -> learn(hint, ListSlot::new, list -> list.learn(List.of()));
+      case MAP -> learn(hint, MapSlot::new, map -> map.learnAll(List.of()));
+      case ENTRY -> learn(hint, MapSlot::new, map -> map.learnForRead(hint.entry(), stored));
+      case KEY -> {}
     }
+  }
+
+  private <S extends Slot> void learn(
+      Hint hint, BiFunction<CachedRows, CacheKey, S> create, Consumer<S> learn) {
+    var slot = slot(hint.prefix(), create);
+    learn.accept(slot);
     cache.count(slot);
   }
 

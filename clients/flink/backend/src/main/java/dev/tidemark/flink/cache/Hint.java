@@ -8,8 +8,9 @@ package dev.tidemark.flink.cache;
 public record Hint(Kind kind, CacheKey prefix, CacheKey entry) {
   public enum Kind {
     VALUE,
-    /** A list or a map, as far as reads of those usually go. */
-    COLLECTION,
+    /** As far as reads of lists and maps usually go. */
+    LIST,
+    MAP,
     /** One row of a map. */
     ENTRY,
     /** The states of one key in all its namespaces. The prefix is only that key. */

@@ -113,10 +113,17 @@ final class MapSlot extends Slot {
   }
 
   /** Takes in a row of the partition, or null for none, unless it has an entry for that. */
-  void learn(CacheKey key, byte[] stored) {
-    if (!entries.containsKey(key)) {
-      setValue(add(key, stored != null), stored);
+  Entry learn(CacheKey key, byte[] stored) {
+    var entry = entries.get(key);
+    if (entry == null) {
+      entry = add(key, stored != null);
+      setValue(entry, stored);
     }
+    return entry;
+  }
+
+  void learnForRead(CacheKey key, byte[] stored) {
+    learn(key, stored).isUsed = true;
   }
 
   /** Takes in all the rows that the partition has. Its dirty entries stand above them. */

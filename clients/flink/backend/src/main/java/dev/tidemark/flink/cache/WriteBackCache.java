@@ -31,15 +31,8 @@ public final class WriteBackCache implements AutoCloseable {
   /** Its quota grows by 1/8 at a time, and by at least this. */
   private static final long MIN_GROWTH_BYTES = 16 << 10;
 
-  /**
-   * A partition's cache takes rows fastest in the order of their keys. But its time never falls, so
-   * a row with a TTL must not follow a younger one.
-   */
-  private static final Comparator<Slot> FLUSH_ORDER =
-      (one, other) ->
-          one.timestamp == other.timestamp
-              ? one.compareTo(other)
-              : Long.compare(one.timestamp, other.timestamp);
+  /** A partition's time never falls, so a row with a TTL must not follow a younger one. */
+  private static final Comparator<Slot> FLUSH_ORDER = Comparator.comparingLong(it -> it.timestamp);
 
   /** The ids of the states that have had a value in pieces. Checkpoints keep them. */
   public final Set<Integer> statesWithPieces = ConcurrentHashMap.newKeySet();

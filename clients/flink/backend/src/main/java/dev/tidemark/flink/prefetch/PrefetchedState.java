@@ -6,7 +6,6 @@ import dev.tidemark.flink.rows.KeyCodec;
 import dev.tidemark.flink.rows.LongMapKeys;
 import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.rows.SerializedKey;
-import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.table.Catalog;
 import java.util.Arrays;
 import java.util.List;
@@ -44,7 +43,12 @@ public final class PrefetchedState<N> {
       int inputs) {
     this.prefetcher = prefetcher;
     var table = state.table();
-    kind = table.shape == Shape.VALUE ? Hint.Kind.VALUE : Hint.Kind.COLLECTION;
+    kind =
+        switch (table.shape) {
+          case LIST -> Hint.Kind.LIST;
+          case MAP -> Hint.Kind.MAP;
+          default -> Hint.Kind.VALUE;
+        };
     namespaces = state.namespaces();
     keys = new KeyCodec<>(table.id, table.shape, keySerializer, namespaces.duplicate());
     reads = new ReadNamespaces<>(namespaces.duplicate());

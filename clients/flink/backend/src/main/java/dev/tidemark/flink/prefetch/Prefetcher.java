@@ -83,6 +83,11 @@ public final class Prefetcher<K> {
     return added;
   }
 
+  /** Whether recent reads have needed a node, be it only the last. */
+  public synchronized boolean isNeeded() {
+    return isAwake || needsNode();
+  }
+
   /** Call it with the next elements of a queue of timers, shortly before they fire. */
   @SuppressWarnings("unchecked")
   public synchronized void onTimers(

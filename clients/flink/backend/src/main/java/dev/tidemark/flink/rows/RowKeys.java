@@ -125,14 +125,14 @@ public final class RowKeys {
       byte[] start, byte[] bytes, int from, int to, int markBytes, int stateId) {
     int length = start.length + to - from + markBytes + ENDING_BYTES;
     for (int at = from + 1; at < to; at++) {
-      length += needsEscape(bytes, at) ? 1 : 0;
+      length += escapes(bytes[at - 1], bytes[at]);
     }
     var key = Arrays.copyOf(start, length);
     int next = start.length;
-    for (int at = from; at < to; at++) {
-      if (at > from && needsEscape(bytes, at)) {
-        key[next++] = ESCAPE;
-      }
+    byte before = -1;
+    for (int at = from; at < to; before = bytes[at++]) {
+      key[next] = ESCAPE;
+      next += escapes(before, bytes[at]);
       key[next++] = bytes[at];
     }
     var ending = ByteBuffer.wrap(key).position(next);
@@ -143,8 +143,10 @@ public final class RowKeys {
     return key;
   }
 
-  private static boolean needsEscape(byte[] bytes, int at) {
-    return bytes[at - 1] == 0 && (bytes[at] == CLOSE || bytes[at] == ESCAPE);
+  /** 1 for 00 01 and 00 02, or else 0. It has no branch, since numbers' zeros come at random. */
+  private static int escapes(byte before, byte next) {
+    int pair = (before & 0xff) << Byte.SIZE | next & 0xff;
+    return (pair - ESCAPE - 1 & -pair) >>> Integer.SIZE - 1;
   }
 
   /** Where a list's offset, a map's key or a timer starts. For a value, the key's length. */

@@ -52,6 +52,9 @@ final class Announcer<T> {
 
   /** The first timer of {@code firing} is about to fire, and has not been announced. */
   void announce(KeyGroupTimers<T> firing) {
+    if (!upcoming.isListening()) {
+      return;
+    }
     var sources = groups.stream().map(Source::new).filter(Source::advance).toList();
     // Of the timers with one time, a key group's all fire before the next group's.
     Comparator<Source> byTime = Source::compareTimes;

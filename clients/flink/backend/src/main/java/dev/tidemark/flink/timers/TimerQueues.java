@@ -24,6 +24,9 @@ public final class TimerQueues {
 
   /** Is told of timers shortly before they fire. */
   public interface Upcoming {
+    /** Whether it has any use for them now. */
+    boolean isListening();
+
     void accept(int keyGroup, Supplier<List<?>> timers);
 
     /** Flink is about to look at the first timer, perhaps to fire it. */
