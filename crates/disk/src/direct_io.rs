@@ -24,7 +24,8 @@ mod this {
 
     /// If the file system refuses, it is at least told not to read ahead.
     pub fn bypass_page_cache(file: &File) {
-        if fcntl_setfl(file, OFlags::DIRECT).is_err() {
+        // This sets all flags that can change, and not only those that it names.
+        if fcntl_setfl(file, OFlags::DIRECT | NO_ACCESS_TIME).is_err() {
             let _ = fadvise(file, 0, None, Advice::Random);
         }
     }

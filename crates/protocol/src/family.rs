@@ -70,6 +70,8 @@ pub struct Family {
     /// In the order of their tags.
     members: Arc<[Member]>,
     is_open: bool,
+    /// The shortest retention and the latest `expired_before` of any of them, with no one's tag.
+    first_to_expire: Member,
 }
 
 impl Family {
@@ -88,7 +90,12 @@ impl Family {
         if !members.is_sorted_by(|a, b| a.tag < b.tag) {
             return Err(Invalid::new("each member needs its own name, with its own hash"));
         }
-        Ok(Self { members: members.into(), is_open })
+        let retentions_ms = members.iter().map(|it| it.retention_ms).filter(|&ms| ms != 0);
+        let first_to_expire = Member {
+            expired_before: members.iter().map(|it| it.expired_before).max().unwrap_or_default(),
+            ..Member::new(Tag(0), retentions_ms.min().unwrap_or(0))
+        };
+        Ok(Self { members: members.into(), is_open, first_to_expire })
     }
 
     /// In the order of their tags.
@@ -102,6 +109,18 @@ impl Family {
     pub fn member(&self, tag: Tag) -> Option<&Member> {
         let position = self.members.binary_search_by_key(&tag, |member| member.tag);
         position.ok().map(|position| &self.members[position])
+    }
+
+    /// 0 if none of them expires.
+    #[inline]
+    pub fn shortest_retention_ms(&self) -> u64 {
+        self.first_to_expire.retention_ms
+    }
+
+    /// Whether a row of some member that was `written` then is gone at `now`.
+    #[inline]
+    pub fn any_expired(&self, written: Timestamp, now: Timestamp) -> bool {
+        written < self.first_to_expire.oldest_live(now)
     }
 
     /// 0 if some rows may never expire.
@@ -143,7 +162,7 @@ impl Family {
             expired_before: old.oldest_live(now),
             ..*old
         });
-        let carried = Self { members: carried.collect(), is_open: self.is_open };
+        let carried = Self::new(carried, self.is_open)?;
         carried.with(self.members.iter().map(|it| (it.tag, it.retention_ms)))
     }
 

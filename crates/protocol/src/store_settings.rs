@@ -92,8 +92,7 @@ impl Settings {
     /// That of the rows that expire first. 0 if none does, so that stream time decides nothing.
     #[inline]
     pub fn shortest_retention_ms(&self) -> u64 {
-        let members = self.members().iter().map(|it| it.retention_ms).filter(|&ms| ms != 0);
-        members.min().unwrap_or(self.retention_ms)
+        self.family.as_ref().map_or(self.retention_ms, Family::shortest_retention_ms)
     }
 
     /// Whether any of its rows expire.
@@ -105,6 +104,16 @@ impl Settings {
     /// Whether the row of `key`, written at stream time `written`, is gone at stream time `now`.
     #[inline]
     pub fn expired(&self, key: &[u8], written: Timestamp, now: Timestamp) -> bool {
+        match &self.family {
+            // Most rows are too young for their keys to matter, and those may have to come from memory.
+            Some(family) => {
+                family.any_expired(written, now) && self.member_expired(key, written, now)
+            }
+            None => self.all_expired(written, now),
+        }
+    }
+
+    fn member_expired(&self, key: &[u8], written: Timestamp, now: Timestamp) -> bool {
         match self.member_of(key) {
             Some(member) => written < member.oldest_live(now),
             None => self.all_expired(written, now),

@@ -198,6 +198,7 @@ const FAMILY_SITUATIONS: &[&str] = &[
     "compaction",
     "external read",
     "leap of stream time aborted",
+    "member's retention made longer",
     "read at a snapshot",
     "read of a family's member",
     "takeover",

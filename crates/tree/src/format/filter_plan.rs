@@ -14,6 +14,8 @@ pub struct FilterPlan {
     pub is_guessed: bool,
     /// Of the main filter. A second one has the fewest that a file may have.
     pub bits: u8,
+    /// The filter of prefixes says how many rows each has, so that a short range knows which runs it needs.
+    pub counts_rows: bool,
     /// Reads are expected to do well with a filter of prefixes alone.
     pub keys_are_spare: bool,
 }
@@ -35,12 +37,12 @@ impl FilterPlan {
         tree_bits.saturating_add(halvings).min(Filter::MAX_BITS)
     }
 
-    pub(super) fn build(self, key_hashes: Vec<u64>, prefix_hashes: Vec<u64>) -> Filters {
+    pub(super) fn build(self, key_hashes: Vec<u64>, prefixes: &[(u64, u8)]) -> Filters {
         let (main, second) = (self.bits, Filter::MIN_STORED_BITS);
         // Where most prefixes have one row, their filter serves gets nearly as well as one of keys.
-        let are_few = 2 * prefix_hashes.len() <= key_hashes.len();
+        let are_few = 2 * prefixes.len() <= key_hashes.len();
         let (key_bits, prefix_bits) = match (self.is_guessed, are_few) {
-            _ if prefix_hashes.is_empty() => (Some(main), None),
+            _ if prefixes.is_empty() => (Some(main), None),
             (false, true) => (Some(second), Some(main)),
             // Owners copy these filters, and one file that passed every key would make the rest useless.
             (false, false) if self.prefix == Prefix::Escaped => (Some(second), Some(second)),
@@ -48,12 +50,13 @@ impl FilterPlan {
             (true, true) => (Some(main), Some(second)),
             (true, false) => (Some(second), Some(second)),
         };
-        let build = |hashes, bits: Option<u8>| {
-            bits.map(|bits| StoredFilter::new(hashes, bits)).unwrap_or_default()
+        let of_prefixes = |bits| match self.counts_rows {
+            true => StoredFilter::counting(prefixes, bits),
+            false => StoredFilter::new(prefixes.iter().map(|&(hash, _)| hash).collect(), bits),
         };
         Filters {
-            keys: build(key_hashes, key_bits),
-            prefixes: build(prefix_hashes, prefix_bits),
+            keys: key_bits.map(|bits| StoredFilter::new(key_hashes, bits)).unwrap_or_default(),
+            prefixes: prefix_bits.map(of_prefixes).unwrap_or_default(),
             keys_are_spare: self.keys_are_spare && key_bits.and(prefix_bits).is_some(),
         }
     }

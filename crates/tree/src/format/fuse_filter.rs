@@ -2,6 +2,7 @@
 //!
 //! A hash passes if the XOR of three slots is its fingerprint. XOR carries nothing over, so the low bits of all
 //! slots are a filter of the same hashes. Each bit takes about 0.14 bytes a hash, and halves the absent hashes that pass.
+//! The high bits may hold a small count for each hash, in place of more of its fingerprint. A cut takes those first.
 
 use std::sync::Arc;
 
@@ -26,6 +27,8 @@ pub struct Filter {
     bits: u8,
     /// What it had before it was [cut](Filter::cut).
     stored_bits: u8,
+    /// How many of `bits` are fingerprint.
+    print_bits: u8,
 }
 
 /// A filter as it is stored. The default is the open one.
@@ -40,6 +43,9 @@ pub struct StoredFilter {
     segment_length: u32,
     #[prost(bytes = "bytes", tag = 4)]
     fingerprints: bytes::Bytes,
+    /// How many of `bits` are no fingerprint. They are a count if they are [`Filter::COUNT_BITS`].
+    #[prost(uint32, tag = 5)]
+    count_bits: u32,
 }
 
 /// The low `bits` of each of `prints`, side by side. It has room for the padding.
@@ -73,9 +79,37 @@ fn mask(bits: u8) -> u16 {
     ((1u32 << bits) - 1) as u16
 }
 
+/// Each count, at the slot with which its hash was `peeled`.
+fn counts_by_slot(layout: FilterLayout, peeled: &[(u64, usize)], counted: &[(u64, u8)]) -> Vec<u8> {
+    if counted.is_empty() {
+        return Vec::new();
+    }
+    let (mut owners, mut counts) = (vec![0; layout.slots()], vec![0; layout.slots()]);
+    peeled.iter().for_each(|&(mixed, own)| owners[own] = mixed);
+    for &(hash, count) in counted {
+        let mixed = layout.mix(hash);
+        for slot in layout.slots_of(mixed) {
+            counts[slot] |= count.min(Filter::MAX_COUNT) * u8::from(owners[slot] == mixed);
+        }
+    }
+    counts
+}
+
 impl StoredFilter {
     /// With between [`Filter::MIN_STORED_BITS`] and [`Filter::MAX_BITS`] in each slot.
-    pub fn new(mut hashes: Vec<u64>, bits: u8) -> Self {
+    pub fn new(hashes: Vec<u64>, bits: u8) -> Self {
+        Self::build(hashes, bits, &[])
+    }
+
+    /// The same, and it keeps each hash's count, up to [`Filter::MAX_COUNT`].
+    pub fn counting(counted: &[(u64, u8)], bits: u8) -> Self {
+        let hashes = counted.iter().map(|&(hash, _)| hash).collect();
+        Self::build(hashes, bits.min(Filter::MAX_BITS - Filter::COUNT_BITS), counted)
+    }
+
+    fn build(mut hashes: Vec<u64>, print_bits: u8, counted: &[(u64, u8)]) -> Self {
+        let count_bits = if counted.is_empty() { 0 } else { Filter::COUNT_BITS };
+        let bits = print_bits + count_bits;
         for attempt in 0..if hashes.is_empty() { 0 } else { SEEDS } {
             let layout = Filter::layout_for(hashes.len(), attempt);
             let Some(peeled) = Filter::peel(layout, &hashes) else {
@@ -85,14 +119,17 @@ impl StoredFilter {
                 continue;
             };
             let mut prints = vec![0u16; layout.slots()];
+            let counts = counts_by_slot(layout, &peeled, counted);
             for &(mixed, own) in peeled.iter().rev() {
+                let count = counts.get(own).map_or(0, |&count| u16::from(count) << print_bits);
                 let others = layout.slots_of(mixed).map(|slot| prints[slot]);
-                prints[own] =
-                    others.into_iter().fold(FilterLayout::fingerprint(mixed), |sum, it| sum ^ it);
+                let wanted = FilterLayout::fingerprint(mixed) ^ count;
+                prints[own] = others.into_iter().fold(wanted, |sum, it| sum ^ it);
             }
             let (seed, segment_length) = (layout.seed(), layout.segment_length());
             let fingerprints = pack(prints.into_iter(), bits).into();
-            return Self { bits: bits.into(), seed, segment_length, fingerprints };
+            let (bits, count_bits) = (bits.into(), count_bits.into());
+            return Self { bits, seed, segment_length, fingerprints, count_bits };
         }
         Self::default()
     }
@@ -106,7 +143,11 @@ impl StoredFilter {
         let slots = (8 * self.fingerprints.len() / usize::from(bits)) as u32;
         let layout = FilterLayout::new(self.seed, self.segment_length, slots)
             .ok_or("a filter is malformed")?;
-        Ok(Filter { fingerprints: padded(&self.fingerprints), layout, bits, stored_bits: bits })
+        let print_bits = (self.bits.checked_sub(self.count_bits).map(|bits| bits as u8))
+            .filter(|&bits| bits >= Filter::MIN_STORED_BITS)
+            .ok_or("a filter is of an unknown kind")?;
+        let fingerprints = padded(&self.fingerprints);
+        Ok(Filter { fingerprints, layout, bits, stored_bits: bits, print_bits })
     }
 }
 
@@ -114,15 +155,34 @@ impl Filter {
     /// An owner's copy has this many bits in each slot, so a file has no fewer.
     pub const MIN_STORED_BITS: u8 = 8;
     pub const MAX_BITS: u8 = 16;
+    const COUNT_BITS: u8 = 4;
+    /// It stands for any higher count too.
+    pub const MAX_COUNT: u8 = (1 << Self::COUNT_BITS) - 1;
+
+    /// Whether everything passes.
+    #[inline]
+    pub fn is_open(&self) -> bool {
+        self.bits == 0
+    }
 
     #[inline]
     pub fn may_hold(&self, hash: u64) -> bool {
-        if self.bits == 0 {
-            return true;
-        }
+        self.is_open() || self.residue(hash) & mask(self.print_bits) == 0
+    }
+
+    /// The count of a hash that it has, if it keeps those.
+    #[inline]
+    pub fn count(&self, hash: u64) -> Option<u8> {
+        (self.bits - self.print_bits == Self::COUNT_BITS)
+            .then(|| (self.residue(hash) >> self.print_bits) as u8 & Self::MAX_COUNT)
+    }
+
+    /// The XOR of the hash's fingerprint and its slots.
+    #[inline]
+    fn residue(&self, hash: u64) -> u16 {
         let mixed = self.layout.mix(hash);
         let (slots, wanted) = (self.layout.slots_of(mixed), FilterLayout::fingerprint(mixed));
-        slots.iter().fold(wanted, |sum, &slot| sum ^ self.bits_from(slot)) & mask(self.bits) == 0
+        slots.iter().fold(wanted, |sum, &slot| sum ^ self.bits_from(slot))
     }
 
     /// The bits of `slot`, under some of the next.
@@ -154,7 +214,7 @@ impl Filter {
             0 => Arc::default(),
             _ => padded(&pack((0..self.slots()).map(|slot| self.bits_from(slot)), bits)),
         };
-        Self { fingerprints, bits, ..*self }
+        Self { fingerprints, bits, print_bits: self.print_bits.min(bits), ..*self }
     }
 
     /// The size of the stored filter once it is [cut](Filter::cut).
@@ -235,7 +295,8 @@ impl Filter {
         }
         let (seed, segment_length) = (self.layout.seed(), self.layout.segment_length());
         let fingerprints = bytes::Bytes::copy_from_slice(&self.fingerprints[..self.size_bytes()]);
-        StoredFilter { bits: self.bits.into(), seed, segment_length, fingerprints }
+        let (bits, count_bits) = (self.bits.into(), (self.bits - self.print_bits).into());
+        StoredFilter { bits, seed, segment_length, fingerprints, count_bits }
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -264,6 +325,23 @@ mod tests {
                 assert!(hashes(0..count).all(|hash| filter.layout.may_hold(&low_bytes, hash)));
                 let passed = hashes(count..count + 1000).filter(|&hash| filter.may_hold(hash));
                 assert!(passed.count() <= most_passed);
+            }
+        }
+    }
+
+    #[test]
+    fn counts_come_back_until_a_cut_takes_them_and_cost_no_hash() {
+        let counted = Vec::from_iter(hashes(0..3000).zip((0..20).cycle()));
+        for bits in [8, 11, 16] {
+            let whole = StoredFilter::counting(&counted, bits).parse().unwrap();
+            for cut_bits in 0..=4 {
+                let filter = whole.cut(cut_bits).to_stored().parse().unwrap();
+                let low_bytes = filter.low_bytes(0, usize::MAX);
+                for &(hash, count) in &counted {
+                    assert!(filter.may_hold(hash) && filter.layout.may_hold(&low_bytes, hash));
+                    assert_eq!(filter.count(hash), (cut_bits == 0).then_some(count.min(15)));
+                }
+                assert!(hashes(3000..6000).filter(|&hash| filter.may_hold(hash)).count() < 30);
             }
         }
     }

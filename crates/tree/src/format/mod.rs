@@ -22,6 +22,7 @@ mod manifest_lineage;
 mod manifest_outline;
 mod partition_meta;
 mod paths;
+mod prefix_rows;
 mod result_page;
 mod snapshot_image;
 mod snapshots;

@@ -21,6 +21,7 @@ fn file() -> BuiltSst {
             is_family: true,
             is_guessed: false,
             bits: 11,
+            counts_rows: true,
             keys_are_spare: true,
         },
         &config,

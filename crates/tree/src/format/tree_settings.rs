@@ -28,7 +28,7 @@ impl TreeSettings {
     /// The same, for a row of some key.
     pub fn any_expired(&self, written: Timestamp, now: Timestamp) -> bool {
         written < self.oldest_live(now)
-            || self.members().iter().any(|member| written < member.oldest_live(now))
+            || self.family.as_ref().is_some_and(|family| family.any_expired(written, now))
     }
 
     /// The earliest time of writing at which not [all rows have expired](TreeSettings::all_expired) at `now`.

@@ -26,6 +26,12 @@ impl Buffer {
         Self(SPARE.with_borrow_mut(Vec::pop).unwrap_or_else(new))
     }
 
+    fn take_at_least(size_bytes: usize) -> Self {
+        let mut buffer = Self::take();
+        buffer.0.resize(size_bytes.max(buffer.0.len()), 0);
+        buffer
+    }
+
     pub fn take_empty() -> Self {
         let mut buffer = Self::take();
         buffer.0.clear();
@@ -91,17 +97,16 @@ pub fn hold(block: Block) -> HeldBlock {
 
 /// Copies a small block into a spare buffer.
 pub fn copy(block: &HeldBlock) -> HeldBlock {
-    let mut buffer = Buffer::take_empty();
-    buffer.0.extend_from_slice(block.bytes());
-    Block::parse(BlockBytes::Own(buffer, block.bytes().len())).expect("the block was checked")
+    let size_bytes = block.bytes().len();
+    let mut buffer = Buffer::take_at_least(size_bytes);
+    buffer.0[..size_bytes].copy_from_slice(block.bytes());
+    block.with_copy(BlockBytes::Own(buffer, size_bytes))
 }
 
 /// Unpacks a small block into a spare buffer.
 pub fn unpack(payload: Payload<'_>) -> Result<HeldBlock, Problem> {
-    let (mut buffer, size_bytes) = (Buffer::take(), payload.unpacked_bytes());
-    if buffer.0.len() < size_bytes {
-        buffer.0.resize(size_bytes, 0);
-    }
+    let size_bytes = payload.unpacked_bytes();
+    let mut buffer = Buffer::take_at_least(size_bytes);
     payload.unpack_into(&mut buffer.0[..size_bytes])?;
     Block::parse(BlockBytes::Own(buffer, size_bytes))
 }

@@ -16,7 +16,6 @@ use super::read_ahead::{follow_range, known_start};
 use super::run_iter::RunIter;
 use super::source::Source;
 use crate::constants::{ROWS_PER_YIELD, STAGED_LOOKUPS};
-use crate::format::abbreviated_key;
 use crate::resources::{Allowance, Loan, ReadMemory};
 
 type Staged<T> = SmallVec<[T; STAGED_LOOKUPS]>;
@@ -96,7 +95,7 @@ impl<'a> Engine<'a> {
             located.push(match query {
                 QueryRef::Get(_, key) => {
                     source.version.rows.note_get();
-                    Query::Get(GetQuery { source, key, hash: abbreviated_key::hash(key) })
+                    Query::Get(GetQuery::new(source, key))
                 }
                 QueryRef::Range(_, range) => {
                     source.version.rows.note_page();

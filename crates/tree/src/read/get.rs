@@ -9,7 +9,7 @@ use super::locate::Candidate;
 use super::multi_read::ReadOutput;
 use super::source::{Layer, Layers, RunSet, Source};
 use crate::constants::SMALL_READ_BYTES;
-use crate::format::{Entry, IndexGroup, abbreviated_key};
+use crate::format::{Entry, Filter, IndexGroup, abbreviated_key};
 use crate::resources::{Allowance, Loan};
 use crate::sst::{LedKey, TableFile, TableRun};
 
@@ -21,6 +21,31 @@ pub struct GetQuery<'a> {
     pub source: &'a Source<'a>,
     pub key: &'a [u8],
     pub hash: u64,
+    /// That of the key's prefix, if the store has declared one.
+    prefix_hash: Option<u64>,
+}
+
+impl<'a> GetQuery<'a> {
+    #[inline]
+    pub fn new(source: &'a Source<'a>, key: &'a [u8]) -> Self {
+        let prefix_hash = source.settings.prefix.of(key).map(abbreviated_key::hash);
+        Self { source, key, hash: abbreviated_key::hash(key), prefix_hash }
+    }
+
+    /// The filter of `file` to ask first, and the hash to look for. It is that of keys, if there is one in memory.
+    #[inline]
+    pub fn filter<'f>(&self, file: &'f TableFile) -> Option<(&'f Filter, u64)> {
+        let loaded = file.loaded()?;
+        Some(match self.prefix_hash_in(file).filter(|_| loaded.keys.is_open()) {
+            Some(hash) => (&loaded.prefixes, hash),
+            None => (&loaded.keys, self.hash),
+        })
+    }
+
+    #[inline]
+    fn prefix_hash_in(&self, file: &TableFile) -> Option<u64> {
+        self.prefix_hash.filter(|_| file.prefix == self.source.settings.prefix)
+    }
 }
 
 pub struct Get<'a> {
@@ -66,7 +91,7 @@ impl<'a> Get<'a> {
 
     /// Goes on until it has its result, or needs a load.
     pub fn advance(&mut self, sink: &mut RowSink<'_>) -> Result<(), Load<'a>> {
-        let GetQuery { source, key, hash } = self.query;
+        let GetQuery { source, key, hash, .. } = self.query;
         while let Some(layer) = self.unflushed.clone().next() {
             match layer {
                 Layer::Batch(batch) if let Some(entry) = batch.find(key) => {
@@ -155,7 +180,10 @@ impl<'a> Get<'a> {
             return Ok(None);
         }
         let loaded = file.loaded().ok_or_else(|| self.load_indexes(file))?;
-        let has_prefix = |prefix| loaded.prefixes.may_hold(abbreviated_key::hash(prefix));
+        let hash_of = |prefix| {
+            self.query.prefix_hash_in(file).unwrap_or_else(|| abbreviated_key::hash(prefix))
+        };
+        let has_prefix = |prefix| loaded.prefixes.may_hold(hash_of(prefix));
         let handle = match self.likely {
             _ if !prefix.is_none_or(has_prefix) => return Ok(None),
             Some((likely, group)) if std::ptr::eq(likely, file) => {

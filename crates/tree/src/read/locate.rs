@@ -109,15 +109,13 @@ fn find_files<'a>(
     mut found: impl FnMut(u16, &'a [TableFile], &'a TableFile, Option<(&'a Filter, u64)>),
 ) {
     match query {
-        Query::Get(GetQuery { source, key, hash }) => {
+        Query::Get(get @ GetQuery { source, key, .. }) => {
             let key = LedKey::new(key);
             for (run, files) in (0..).zip(source.table.runs().map(|run| run.files_for(key))) {
                 match files {
                     [] => {}
                     [file] if source.has_expired(file) => {}
-                    [file, ..] => {
-                        found(run, files, file, file.loaded().map(|it| (&it.keys, *hash)))
-                    }
+                    [file, ..] => found(run, files, file, get.filter(file)),
                 }
             }
         }

@@ -92,6 +92,14 @@ impl<'a> RangeQuery<'a> {
         self.prefix_in(file).map(|prefix| file.suffixes(prefix.tag))
     }
 
+    /// How many rows the file's filter says that it has for the range, if that takes in all of its prefix there.
+    pub fn counted_rows(&self, file: &TableFile) -> Option<u8> {
+        let &SharedPrefix { hash, tag, suffixes: [lowest, highest], .. } = self.prefix_in(file)?;
+        let [file_lowest, file_highest] = file.suffixes(tag);
+        let is_whole = lowest <= file_lowest && file_highest <= highest;
+        file.loaded().filter(|_| is_whole)?.prefixes.count(hash)
+    }
+
     /// Whether the manifest alone shows that the file has nothing for this query.
     pub fn rules_out(&self, file: &TableFile) -> bool {
         let is_outside = |&SharedPrefix { suffixes: [lowest, highest], tag, .. }: &_| {

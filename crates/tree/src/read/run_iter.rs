@@ -12,7 +12,7 @@ use super::read_size::{Progress, Stall};
 use crate::constants::{
     MAX_OVERDRAWN_ROW_BYTES, MAX_READ_AHEAD_BYTES, RESUMED_BLOCKS, SMALL_READ_BYTES,
 };
-use crate::format::{Block, BlockHandle, Entry, IndexGroup, PackedBlock};
+use crate::format::{Block, BlockHandle, Entry, Filter, IndexGroup, PackedBlock};
 use crate::resources::{Allowance, Loan};
 use crate::sst::{TableFile, TableRun};
 use crate::version::MemoryBatch;
@@ -197,22 +197,34 @@ impl<'a> RunIter<'a> {
         }
     }
 
-    /// Whether its rows of the range's prefix all come after those of the `stalled` one, whose file
-    /// has twice `rows` of an average prefix. Its own read would then mostly be for nothing.
-    pub fn is_needless_after(&self, stalled: &Self, rows: usize, query: &RangeQuery<'_>) -> bool {
+    /// Whether its rows of the range's prefix all come after those of the `stalled` one.
+    pub fn follows(&self, stalled: &Self, query: &RangeQuery<'_>) -> bool {
         let ([own], [other]) = (self.files, stalled.files) else { return false };
-        let prefixes = other.loaded().map_or(0, |loaded| loaded.prefixes.slots());
         let (Some([own_lowest, own_highest]), Some([lowest, highest])) =
             (query.suffixes(own), query.suffixes(other))
         else {
             return false;
         };
-        let is_later = match query.direction {
+        match query.direction {
             Direction::Forward => own_lowest >= highest,
             Direction::Reverse => own_highest <= lowest,
-        };
-        is_later
+        }
+    }
+
+    /// Whether it [follows](RunIter::follows) the `stalled` one, whose file has twice `rows` of an average prefix.
+    /// Its own read would then mostly be for nothing.
+    pub fn is_needless_after(&self, stalled: &Self, rows: usize, query: &RangeQuery<'_>) -> bool {
+        let [other] = stalled.files else { return false };
+        let prefixes = other.loaded().map_or(0, |loaded| loaded.prefixes.slots());
+        self.follows(stalled, query)
             && (other.sst.meta.rows as usize).checked_div(prefixes).is_some_and(|it| it / 2 >= rows)
+    }
+
+    /// For one that has yet to begin: how many of `wanted` rows it is going to give, if its filter knows.
+    pub fn counted_rows(&self, wanted: usize, query: &RangeQuery<'_>) -> Option<usize> {
+        let ([file], 0) = (self.files, self.progress.blocks_passed) else { return None };
+        let count = query.counted_rows(file)?;
+        (count < Filter::MAX_COUNT || usize::from(count) >= wanted).then_some(count.into())
     }
 
     /// Moves to its next row, as far as memory allows.

@@ -92,6 +92,46 @@ async fn a_members_newest_rows_need_no_older_run_though_another_member_sorts_abo
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_range_reads_just_the_runs_that_fill_its_page_and_all_in_one_wave() {
+    for has_room in [false, true] {
+        let disk = Disk::new(1 << 30);
+        let (world, node, writer) = start(&disk).await;
+        node.forest.limit_compactions(Some(0));
+        // An even card has four events in each run, and an odd card one.
+        for first in (0..20).step_by(4) {
+            let times = |card| {
+                (first..first + if card % 2 == 0 { 4 } else { 1 })
+                    .map(move |time| event(card, time))
+            };
+            let rows = (0..CARDS).flat_map(|card| times(card).chain([profile(card, first)]));
+            publish(&writer, rows.collect()).await;
+        }
+        world.settle().await;
+        assert_eq!(writer.view().unwrap().runs(), 5);
+        (*disk.latency.lock(), *disk.has_room.lock()) = (Some(world.env.clone()), has_room);
+        for (card, limit, runs) in [(100, 4, 1), (200, 7, 2), (300, 9, 3), (401, 4, 4)] {
+            let (began, before) = (world.env.now(), node.metric("disk_hits"));
+            let keys = KeyRange::prefix(&member_key(card, EVENT));
+            let range = RangeRef { keys: (&keys).into(), direction: Direction::Reverse, limit };
+            let found = read(&node, &[QueryRef::Range(0, range)], usize::MAX, false).await;
+            let (waves, reads) =
+                ((world.env.now() - began).as_millis(), node.metric("disk_hits") - before);
+            assert_eq!((found[&0].len(), waves, reads), (limit, 1, runs));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_goes_whole_once_its_own_members_have_expired_though_others_never_do() {
+    let (world, node, writer) = start(&Disk::new(1 << 30)).await;
+    node.forest.limit_compactions(Some(0));
+    publish(&writer, (0..CARDS).map(|card| event(card, 0)).collect()).await;
+    world.settle().await;
+    publish(&writer, vec![profile(0, RETENTION_MS)]).await;
+    assert_eq!((node.metric("rows"), node.metric("compacted_bytes")), (1, 0));
+}
+
+#[tokio::test(start_paused = true)]
 async fn compactions_drop_the_rows_of_a_member_that_expires_and_keep_those_beside_them() {
     let (world, node, writer) = start(&Disk::new(1 << 30)).await;
     let idle_profile = profile(CARDS, 0);

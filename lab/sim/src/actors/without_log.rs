@@ -1,10 +1,10 @@
 //! A second job, whose stores have no log. Each of its owners goes back to a snapshot, or starts empty, perhaps
-//! with another retention. Then it makes random calls, and each answer is checked against a model.
+//! with other retentions. Then it makes random calls, and each answer is checked against a model.
 
 use std::sync::Arc;
 
 use tidemark_client::{Client, Error, Query, Store, StoreSpec, Task};
-use tidemark_protocol::{PartitionId, Settings, SnapshotId, TaskId};
+use tidemark_protocol::{Family, Member, PartitionId, Settings, SnapshotId, Tag, TaskId};
 
 use crate::actors::{snapshot_keeper, workload};
 use crate::constants::{OWNER_STEPS_WITHOUT_LOG, POLL_EVERY, RETENTIONS_MS};
@@ -18,6 +18,8 @@ struct Owner<'a> {
     worker: &'a Process,
     partitions: Vec<PartitionId>,
     task: Task,
+    /// See [`Plan::homes`](crate::plan::Plan::homes).
+    homes: Vec<(usize, Option<Tag>)>,
     /// The state with the open transaction, and without it.
     current: Vec<State>,
     committed: Vec<State>,
@@ -59,7 +61,8 @@ async fn own(
     for (_, snapshot) in &stores {
         world.trace.count(if snapshot.is_some() { "open at a snapshot" } else { "open at empty" });
     }
-    Owner { world, worker, partitions, task, committed: current.clone(), current }.work(index).await
+    let (homes, committed) = (world.plan.homes(), current.clone());
+    Owner { world, worker, partitions, task, homes, committed, current }.work(index).await
 }
 
 /// Any snapshot that is durable, or now and then one that may not be, or none. With the rows that it must give.
@@ -75,19 +78,31 @@ fn choose_start(
         2..6 => rng.any(&facts.stored).map(|snapshot| snapshot.id),
         _ => facts.stored.last().map(|snapshot| snapshot.id),
     };
-    // This job has no family, whose retentions could not change.
-    let Settings { retention_ms, prefix, .. } = world.plan.stores[store];
-    let mut settings = Settings::new(retention_ms, prefix);
-    let empty = || History::default().state(Default::default(), settings.clone());
+    let planned = &world.plan.stores[store];
+    let empty = || History::default().state(Default::default(), planned.clone());
     let mut state = snapshot.map_or_else(empty, |id| facts.expected[&id].clone());
-    if rng.one_in(3) {
-        let retention_ms = rng.pick(&RETENTIONS_MS);
-        let is_longer =
-            state.retention_ms != 0 && !(1..=state.retention_ms).contains(&retention_ms);
-        world.trace.add("retention made longer", (is_longer && snapshot.is_some()).into());
-        state.change_retention(retention_ms);
-    }
-    settings.retention_ms = state.retention_ms;
+    let mut retention_ms = |tag: Option<Tag>| {
+        if rng.one_in(3) {
+            let (old_ms, new_ms) = (state.retention_ms(tag), rng.pick(&RETENTIONS_MS));
+            let is_longer = old_ms != 0 && !(1..=old_ms).contains(&new_ms) && snapshot.is_some();
+            let what = if tag.is_some() {
+                "member's retention made longer"
+            } else {
+                "retention made longer"
+            };
+            world.trace.add(what, is_longer.into());
+            state.change_retention(tag, new_ms);
+        }
+        state.retention_ms(tag)
+    };
+    let settings = match planned.members() {
+        [] => Settings::new(retention_ms(None), planned.prefix),
+        members => {
+            let members = members.iter().map(|it| Member::new(it.tag, retention_ms(Some(it.tag))));
+            let family = Family::new(members, false).expect("they are a plan's");
+            Settings::of_family(planned.prefix, family).expect("it has a prefix")
+        }
+    };
     ((spec(id.store.as_str(), settings), snapshot), state)
 }
 
@@ -143,9 +158,14 @@ impl Owner<'_> {
     }
 
     fn write(&mut self) -> Result<(), Error> {
-        let store = self.world.rng.below(self.current.len());
-        let update = workload::update(self.world, self.current[store].stream_time, false);
-        let size_bytes = update.record().size_bytes() as u64;
+        let store = self.world.rng.below(self.homes.len());
+        let (partition, tag) = self.homes[store];
+        let update = workload::update(self.world, self.current[partition].stream_time, false);
+        let mut stored = update.clone();
+        if let Some(tag) = tag {
+            stored.key = self.current[partition].tagged(&update.key, tag);
+        }
+        let size_bytes = stored.record().size_bytes() as u64;
         if self.task.transaction_bytes() + size_bytes > self.world.plan.client.max_transaction_bytes
         {
             return Ok(());
@@ -154,20 +174,21 @@ impl Owner<'_> {
             Some(value) => self.task.put(Store(store), &update.key, value, update.timestamp)?,
             None => self.task.delete(Store(store), &update.key, update.timestamp)?,
         }
-        self.current[store].apply(&update);
+        self.current[partition].apply(&stored);
         Ok(())
     }
 
     async fn read(&mut self) -> Result<(), Error> {
         let mut queries = Vec::from_iter(
-            (0..=self.world.rng.below(4)).map(|_| workload::query(self.world, self.current.len())),
+            (0..=self.world.rng.below(4)).map(|_| workload::query(self.world, self.homes.len())),
         );
-        queries.extend(workload::new_ids(self.world, self.current.len()));
+        queries.extend(workload::new_ids(self.world, self.homes.len()));
         let answers = self.task.read(&queries).await?;
         self.world.trace.count("owner read without a log");
         for (query, answer) in queries.iter().zip(&answers) {
             let (Query::Get(Store(store), _) | Query::Range(Store(store), _)) = *query;
-            if let Some(mismatch) = self.current[store].mismatch(query, answer) {
+            let (store, tag) = self.homes[store];
+            if let Some(mismatch) = self.current[store].member(tag).mismatch(query, answer) {
                 let detail = format!("{:?}, {}: {mismatch}", self.worker, self.partitions[store]);
                 self.world.violate("wrong owner read", detail);
             }

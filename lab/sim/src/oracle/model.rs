@@ -1,5 +1,6 @@
 //! The reference model: state as a function of the log, written as plainly as possible.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -85,7 +86,7 @@ fn last_below<T>(entries: &[(Offset, T)], offset: Offset) -> Option<&(Offset, T)
 pub(crate) struct State {
     rows: BTreeMap<Bytes, Version>,
     pub(crate) stream_time: Timestamp,
-    pub(crate) retention_ms: u64,
+    retention_ms: u64,
     /// Of a family, by the bytes of a key that begin at `tag_at`. `retention_ms` then means nothing.
     member_retentions_ms: BTreeMap<[u8; Tag::BYTES], u64>,
     tag_at: usize,
@@ -97,17 +98,18 @@ impl State {
         [&key[..self.tag_at], &tag.bytes(), &key[self.tag_at..]].concat().into()
     }
 
-    /// One member of a family, as a store of its own.
-    pub(crate) fn member(&self, tag: Tag) -> Self {
+    /// The member with this `tag` as a store of its own, or else the whole store.
+    pub(crate) fn member(&self, tag: Option<Tag>) -> Cow<'_, Self> {
+        let Some(tag) = tag else { return Cow::Borrowed(self) };
         let own = self.rows.iter().filter(|(key, _)| key[self.tag_at..].starts_with(&tag.bytes()));
         let untagged =
             |key: &[u8]| [&key[..self.tag_at], &key[self.tag_at + Tag::BYTES..]].concat().into();
-        Self {
+        Cow::Owned(Self {
             rows: own.map(|(key, row)| (untagged(key), row.clone())).collect(),
             retention_ms: self.member_retentions_ms[&tag.bytes()],
             member_retentions_ms: BTreeMap::new(),
             ..*self
-        }
+        })
     }
 
     pub(crate) fn apply(&mut self, update: &Update) {
@@ -115,11 +117,19 @@ impl State {
         self.rows.insert(update.key.clone(), (update.value.clone(), self.stream_time));
     }
 
+    /// That of the member with this `tag`, or else of the store.
+    pub(crate) fn retention_ms(&self, tag: Option<Tag>) -> u64 {
+        tag.map_or(self.retention_ms, |tag| self.member_retentions_ms[&tag.bytes()])
+    }
+
     /// What has expired stays so.
-    pub(crate) fn change_retention(&mut self, retention_ms: u64) {
+    pub(crate) fn change_retention(&mut self, tag: Option<Tag>, retention_ms: u64) {
         let before = self.clone();
         self.rows.retain(|key, row| before.live(key, row).is_some());
-        self.retention_ms = retention_ms;
+        match tag {
+            Some(tag) => _ = self.member_retentions_ms.insert(tag.bytes(), retention_ms),
+            None => self.retention_ms = retention_ms,
+        }
     }
 
     /// Says how `answer` differs from the right one, if it does.

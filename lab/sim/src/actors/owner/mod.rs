@@ -119,10 +119,8 @@ impl<'a> Owner<'a> {
 
     /// What `store` must hold, with the open transaction.
     fn state(&self, store: Store) -> Cow<'_, State> {
-        match self.homes[store.0] {
-            (partition, None) => Cow::Borrowed(&self.current[partition]),
-            (partition, Some(tag)) => Cow::Owned(self.current[partition].member(tag)),
-        }
+        let (partition, tag) = self.homes[store.0];
+        self.current[partition].member(tag)
     }
 
     fn stream_time(&self, store: Store) -> Timestamp {

@@ -115,7 +115,7 @@ impl Owner<'_> {
     /// Rows expire in a transaction, are read or prefetched so, and are back after its abort.
     async fn abort_a_leap(&mut self, store: Store) -> Result<(), Error> {
         let (world, rng) = (self.world, &self.world.rng);
-        let retention_ms = self.state(store).retention_ms;
+        let retention_ms = self.state(store).retention_ms(None);
         let now = self.stream_time(store);
         let timestamp = Timestamp(now.0 + rng.within(0..retention_ms * 5 / 4 + 1));
         self.apply(store, Update { timestamp, ..workload::update(world, now, false) })?;
