@@ -53,7 +53,10 @@ final class PipelineTrial implements AutoCloseable {
     cluster.create(FraudTopology.output(REFERENCE), 1, kept);
     input =
         new PipelineInput(
-            cluster.kafka, options.number("cards", 100_000), options.number("spacing-ms", 20), options.number("seed", 1));
+            cluster.kafka,
+            options.number("cards", 100_000),
+            options.number("spacing-ms", 20),
+            options.number("seed", 1));
   }
 
   /** Throws if the outputs differ. */

@@ -36,7 +36,7 @@ public final class PipelineInput implements AutoCloseable {
 
   /** Fills the tables. Payments will be {@code spacingMs} apart in event time. */
   public PipelineInput(String kafka, int cards, int spacingMs, long seed) {
- this.spacingMs = spacingMs;
+    this.spacingMs = spacingMs;
     this.cards = cards;
     this.seed = seed;
     accounts = cards / CARDS_PER_ACCOUNT + 1;
