@@ -136,8 +136,13 @@ impl Family {
         };
         match other.members.iter().find(differs) {
             Some(member) => Err(keeps_retention(member.tag)),
-            None => self.with(other.members.iter().map(|it| (it.tag, it.retention_ms))),
+            None => self.replaced_by(other),
         }
+    }
+
+    /// With the members of `other` too, and with its retention for one that both have.
+    pub fn replaced_by(&self, other: &Self) -> Result<Self, Invalid> {
+        self.with(other.members.iter().map(|it| (it.tag, it.retention_ms)))
     }
 
     /// An open family, with the retentions that a segment `declares` for tags that have none. `None` if it has them.
@@ -163,7 +168,7 @@ impl Family {
             ..*old
         });
         let carried = Self::new(carried, self.is_open)?;
-        carried.with(self.members.iter().map(|it| (it.tag, it.retention_ms)))
+        carried.replaced_by(self)
     }
 
     /// Whether rows may have tags that it does not list.

@@ -7,7 +7,7 @@ use tidemark_client::{
     Client, Direction, Error, Offset, Range, ReadBatch, Store, StoreSpec, Task, Timestamp,
 };
 
-use crate::{World, partition, reader, task_id};
+use crate::{BINARY, World, partition, reader, task_id};
 
 const HOUR: Duration = Duration::from_secs(3600);
 
@@ -169,6 +169,35 @@ async fn a_member_that_was_added_keeps_its_rows_and_its_retention_while_a_job_le
         task.commit(3).await.unwrap();
         assert_eq!(card(&mut world.open(&client, &new).await, 2).await, [history, Some(0)]);
     }
+}
+
+#[tokio::test]
+async fn a_restore_and_a_rebuild_keep_a_member_that_their_settings_lack() {
+    let world = World::start(1, "").await;
+    let client = Client::new(world.config());
+    let run = async |words: &str| {
+        let (nodes, logs) = (&world.config().seeds[0], world.cluster.logs[0].address().to_string());
+        let mut command = tokio::process::Command::new(BINARY);
+        let said = command
+            .args(words.split(' '))
+            .args(["--nodes", nodes, "--logs", &logs])
+            .output()
+            .await
+            .unwrap();
+        assert!(said.status.success(), "{}", String::from_utf8_lossy(&said.stderr));
+    };
+    let kept_for = |hours| [family([StoreSpec::new("history").retention(hours * HOUR)])];
+    write_card(&world, &client, &kept_for(1), 1).await;
+    run("snapshot create job one").await;
+    write_card(&world, &client, &[family(members())], 2).await;
+    run("restore job one --yes").await;
+    assert_eq!(card(&mut world.open(&client, &kept_for(1)).await, 1).await, [Some(0)]);
+
+    let [longer] = kept_for(2);
+    client.rebuild(&partition("cards"), &world.log, longer.settings().ok(), None).await.unwrap();
+    let both = [family([StoreSpec::new("history").retention(2 * HOUR), StoreSpec::new("profile")])];
+    assert_eq!(card(&mut world.open(&client, &[longer]).await, 1).await, [Some(0)]);
+    assert_eq!(card(&mut world.open(&client, &both).await, 2).await, [Some(0), Some(1)]);
 }
 
 #[tokio::test]

@@ -111,16 +111,7 @@ impl Client {
         };
         let own = found.as_ref().filter(|found| found.exists || found.can_be_put_back);
         let own = own.map(|found| found.settings.clone().unwrap_or_default().into());
-        if (own.as_ref().zip(settings.as_ref()))
-            .is_some_and(|(own, given): (&Settings, _)| own.members_id() != given.members_id())
-        {
-            return Err(Error::Invalid(format!(
-                "{partition} must keep its family's prefix, so give it no settings"
-            )));
-        }
-        let settings = settings.or(own).ok_or_else(|| {
-            Error::Invalid(format!("{partition} cannot tell its settings, so they must be given"))
-        })?;
+        let settings = settings_after_rebuild(partition, own, settings)?;
         let ceiling = ceiling.map(|max| self.ceiling(max, &extent));
         // A corrupt manifest cannot tell.
         let was_compacted = found
@@ -217,4 +208,24 @@ async fn may_log_stream_time(
     Ok(settings.expires()
         && log.key_time(partition).await?.is_none()
         && (was_compacted || log.delete_retention(partition).await?.is_some()))
+}
+
+/// The `given` ones, or else its `own`. A family keeps the members that are not given, since the log has their records.
+fn settings_after_rebuild(
+    partition: &PartitionId,
+    own: Option<Settings>,
+    given: Option<Settings>,
+) -> Result<Settings, Error> {
+    let invalid = |why| Err(Error::Invalid(format!("{partition} {why}")));
+    match (own, given) {
+        (None, None) => invalid("cannot tell its settings, so they must be given"),
+        (Some(only), None) | (None, Some(only)) => Ok(only),
+        (Some(own), Some(given)) if own.members_id() != given.members_id() => {
+            invalid("must keep its family's prefix, so give it no settings")
+        }
+        (Some(own), Some(given)) => match (&own.family, &given.family) {
+            (Some(old), Some(new)) => Ok(Settings::of_family(given.prefix, old.replaced_by(new)?)?),
+            _ => Ok(given),
+        },
+    }
 }

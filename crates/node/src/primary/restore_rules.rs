@@ -48,6 +48,9 @@ pub(super) fn restored(
         ready_at: rows.offset,
         // The job may have changed since the snapshot.
         topology: before.topology.clone(),
+        // The replay meets the records of members that a family has gained since.
+        settings: present()
+            .rfold(rows.settings.clone(), |all, it| all.joined(&it.settings).unwrap_or(all)),
         ..rows.clone()
     };
     meta.incarnation = next_incarnation(&meta);

@@ -1,6 +1,7 @@
 //! What a family saves, and what its compactions drop. `model` checks its answers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_protocol::{
@@ -129,6 +130,42 @@ async fn a_file_goes_whole_once_its_own_members_have_expired_though_others_never
     world.settle().await;
     publish(&writer, vec![profile(0, RETENTION_MS)]).await;
     assert_eq!((node.metric("rows"), node.metric("compacted_bytes")), (1, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn too_little_memory_for_a_familys_filters_costs_reads_gradually() {
+    const ALL: u64 = 400 * CARDS;
+    let disk = Disk::new(1 << 30);
+    let (world, roomy, writer) = start(&disk).await;
+    roomy.forest.limit_compactions(Some(0));
+    for (time, step) in (0..).zip([1, 3, 7, 13, 29, 59]) {
+        let rows = (0..ALL).step_by(step).flat_map(|card| [event(card, time), profile(card, time)]);
+        publish(&writer, rows.collect()).await;
+    }
+    world.settle().await;
+    // Indexes and filters may take three quarters of the memory.
+    let (needed_bytes, mut reads) = (roomy.metric("index_filter_bytes") * 4 / 3, Vec::new());
+    for percent in [120, 90, 80, 70, 60, 50] {
+        let config = Config { memory_bytes: needed_bytes * percent / 100, ..Config::default() };
+        let node = world.node(&config, Some(disk.clone())).with_newest_format();
+        node.forest.limit_compactions(Some(0));
+        let _writer = node.claim().await;
+        let mut last = 0;
+        for round in 0..4 {
+            world.env.sleep(Duration::from_secs(1)).await;
+            last = node.metric("disk_hits");
+            for card in (round..ALL).step_by(401) {
+                let (profile, keys) =
+                    (member_key(card, PROFILE), KeyRange::prefix(&member_key(card, EVENT)));
+                let range =
+                    RangeRef { keys: (&keys).into(), direction: Direction::Reverse, limit: 10 };
+                let queries = [QueryRef::Range(0, range), QueryRef::Get(0, &profile)];
+                assert_eq!(read(&node, &queries, usize::MAX, false).await[&1].len(), 1);
+            }
+        }
+        reads.push(node.metric("disk_hits") - last);
+    }
+    assert!(reads.is_sorted_by(|more, less| *less < more + more / 4), "{reads:?}");
 }
 
 #[tokio::test(start_paused = true)]
