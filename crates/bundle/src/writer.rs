@@ -11,7 +11,7 @@ use tidemark_env::{Backoff, Env, Instant};
 use tidemark_limits::TokenBucket;
 use tidemark_protocol::PartitionId;
 use tidemark_storage::Storage;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 
 use crate::constants::{
     BACKOFF, COMMIT_BURST, COMMIT_INTERVAL, COPY_RETRY, GATHERING, LATE_PUT_LISTINGS,
@@ -40,8 +40,8 @@ pub(crate) struct Writer {
     assigned: Notify,
     /// There may be pieces to copy.
     loaded: Notify,
-    /// Sent whenever a bundle is confirmed, a slot is refused or taken away, or the writer stops.
-    progress: watch::Sender<()>,
+    /// Notified whenever a bundle is confirmed, a slot is refused or taken away, or the writer stops.
+    progress: Notify,
 }
 
 /// The right to commit one partition, until its next claim or the end of its slot's term.
@@ -112,12 +112,12 @@ impl Writer {
     pub fn follow(&self, roster: Arc<Roster>) {
         self.ledger.lock().follow(roster);
         self.assigned.notify_one();
-        self.progress.send_replace(());
+        self.progress.notify_waiters();
     }
 
     pub fn stop(&self) {
         self.ledger.lock().is_stopped = true;
-        self.progress.send_replace(());
+        self.progress.notify_waiters();
     }
 
     /// Calls `check` after each change, until it has a result.
@@ -125,12 +125,12 @@ impl Writer {
         &self,
         mut check: impl FnMut(&mut Ledger) -> Result<Option<T>, Error>,
     ) -> Result<T, Error> {
-        let mut progress = self.progress.subscribe();
         loop {
+            let progress = self.progress.notified();
             if let Some(result) = check(&mut self.ledger.lock())? {
                 return Ok(result);
             }
-            progress.changed().await.expect("the sender is a part of self");
+            progress.await;
         }
     }
 
@@ -199,7 +199,7 @@ impl Writer {
             return false;
         }
         self.ledger.lock().confirm(upload, bytes.len() as u64);
-        self.progress.send_replace(());
+        self.progress.notify_waiters();
         true
     }
 
@@ -249,7 +249,7 @@ impl Writer {
         }
         self.wanted.notify_one();
         self.loaded.notify_one();
-        self.progress.send_replace(());
+        self.progress.notify_waiters();
         is_done
     }
 
