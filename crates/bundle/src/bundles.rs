@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tidemark_env::{Backoff, Env, Pool, Spawned};
 use tidemark_limits::SingleFlight;
-use tidemark_protocol::{Name, PartitionId};
+use tidemark_protocol::{PartitionId, TaskId};
 use tidemark_storage::{Error as StorageError, Storage};
 
 use crate::constants::{BACKOFF, MIRROR_KEPT, READ_TIMEOUT, WINDOWS_KEPT};
@@ -148,11 +148,11 @@ impl Bundles {
         self.writer()?.claim(partition).await
     }
 
-    /// Keeps a small file of `job` in the next bundle, unless that has enough of them. It lasts as long as the handle,
+    /// Keeps a small file of `task` in the next bundle, unless that has enough of them. It lasts as long as the handle,
     /// or as a commit names it.
-    pub fn stage(&self, job: &Name, bytes: &[u8]) -> Option<Arc<Piece>> {
+    pub fn stage(&self, task: &TaskId, bytes: &[u8]) -> Option<Arc<Piece>> {
         let writer = self.writer().ok()?;
-        let piece = writer.ledger.lock().stage(job, bytes, self.0.env.now())?;
+        let piece = writer.ledger.lock().stage(task, bytes, self.0.env.now())?;
         writer.wanted.notify_one();
         Some(piece)
     }

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use tidemark_env::Instant;
-use tidemark_protocol::{Name, PartitionId};
+use tidemark_protocol::{Name, PartitionId, TaskId};
 
 use crate::constants::{
     BASE_AGE, CHAIN_GROWTH, COPIED_BYTES, IDLE_BASE_AGE, LONGEST_STAGING, STAGED_BYTES,
@@ -137,12 +137,13 @@ impl Ledger {
     /// Closes the slots that it is to give up, and drops those of which nobody needs its bundles.
     pub fn follow(&mut self, roster: Arc<Roster>) {
         let lent = roster.sources.iter().find(|source| source.author == self.author);
-        self.slots.retain(|&slot, held| {
+        let dropped = self.slots.extract_if(.., |&slot, held| {
             let own = roster.slots.get(slot as usize).filter(|it| it.primary == self.author);
             held.is_closed |= own.is_none_or(|it| it.term != held.term || it.is_releasing);
             // `Lend`.
-            own.is_some() || lent.is_some_and(|source| source.has(slot))
+            own.is_none() && !lent.is_some_and(|source| source.has(slot))
         });
+        self.retention.unpin(&dropped.map(|(slot, _)| slot).collect());
         self.refused.clear();
         self.roster = roster;
     }
@@ -166,9 +167,15 @@ impl Ledger {
             return;
         }
         let own = self.slots.remove(&slot).map(|held| held.records).unwrap_or_default();
+        if entries.is_some() && !own.is_empty() {
+            self.retention.unpin(&[slot].into());
+        }
         let mut record = |(partition, entry): (&PartitionId, &Arc<Entry>)| {
             let entry = Arc::new(entry.detached());
-            entry.pieces.iter().for_each(|(_, piece)| self.retention.pin(piece));
+            for (_, piece) in &entry.pieces {
+                piece.lock().slot = slot;
+                self.retention.pin(piece);
+            }
             let (latest, confirmed) = (Some(entry.clone()), Some(entry));
             (partition.clone(), Record { latest, confirmed, ..Record::default() })
         };
@@ -281,9 +288,9 @@ impl Ledger {
     }
 
     /// Puts a file into the next bundle, unless that has enough of them, or of its job's.
-    pub fn stage(&mut self, job: &Name, bytes: &[u8], now: Instant) -> Option<Arc<Piece>> {
+    pub fn stage(&mut self, task: &TaskId, bytes: &[u8], now: Instant) -> Option<Arc<Piece>> {
         let (staged, size_bytes) = (&mut self.staged, bytes.len() as u64);
-        let of_job = staged.bytes_of_jobs.entry(job.clone()).or_default();
+        let of_job = staged.bytes_of_jobs.entry(task.job.clone()).or_default();
         let fits = staged.bytes + size_bytes <= STAGED_BYTES
             && *of_job + size_bytes <= STAGED_BYTES_OF_A_JOB;
         if !fits || self.is_stopped {
@@ -291,6 +298,7 @@ impl Ledger {
         }
         // A copy, since the caller's buffer may be far larger.
         let piece = Piece::in_memory(Bytes::copy_from_slice(bytes));
+        piece.lock().slot = slot_of(task, self.roster.slots.len())?;
         *of_job += size_bytes;
         staged.bytes += size_bytes;
         staged.since.get_or_insert(now);

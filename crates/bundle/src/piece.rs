@@ -53,6 +53,8 @@ pub(crate) struct Whereabouts {
     pub place: Option<Place>,
     /// In the bundle that is on its way.
     pub next_place: Option<Place>,
+    /// Of its partition, if this member keeps it.
+    pub slot: u32,
 }
 
 impl Piece {

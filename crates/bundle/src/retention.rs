@@ -52,6 +52,18 @@ impl Retention {
         }
     }
 
+    /// For slots that are another member's by now. A replica here may keep its handles for ever, and has to ask where
+    /// those pieces are.
+    pub fn unpin(&mut self, slots: &BTreeSet<u32>) {
+        let stays = |piece: &Weak<Piece>| {
+            piece.upgrade().is_some_and(|it| !slots.contains(&it.lock().slot))
+        };
+        self.bundles
+            .values_mut()
+            .filter(|_| !slots.is_empty())
+            .for_each(|stored| stored.pieces.retain(stays));
+    }
+
     /// `KeepFromBase`: it judges only those below the confirmed `base`.
     pub fn judge(&mut self, base: u64, now: Instant) -> Verdict {
         let (mut verdict, mut kept) = (Verdict::default(), Vec::new());

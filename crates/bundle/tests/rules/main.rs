@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use tidemark_bundle::{Bundles, Error, SEALS, seal};
-use tidemark_protocol::Name;
+use tidemark_protocol::TaskId;
 
 use self::world::{World, author, claimed, commit, partition, roster};
 
@@ -161,10 +161,10 @@ async fn a_put_that_hangs_delays_a_commit_by_under_a_second() {
 #[tokio::test(start_paused = true)]
 async fn a_job_that_floods_a_bundle_leaves_room_for_others() {
     let (world, file) = (World::new(), [0; 100_000]);
-    let (member, flood) = (world.first_primary().await.0, Name::new("flood").unwrap());
+    let (member, flood) = (world.first_primary().await.0, TaskId::new("flood", 0).unwrap());
     let staged = Vec::from_iter((0..1000).map_while(|_| member.stage(&flood, &file)));
     assert!((10..100).contains(&staged.len()), "{}", staged.len());
-    assert!(member.stage(&partition(0).task.job, &file).is_some());
+    assert!(member.stage(&partition(0).task, &file).is_some());
 }
 
 #[tokio::test(start_paused = true)]

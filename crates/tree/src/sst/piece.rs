@@ -50,7 +50,7 @@ impl Sst {
     pub(super) async fn stage_as_piece(&self, bytes: &[u8]) -> Result<bool, Error> {
         let (resources, partition) = (&self.io.resources, &self.io.paths.partition);
         let small = self.bundles().filter(|_| bytes.len() <= resources.config.piece_bytes);
-        if let Some(piece) = small.and_then(|it| it.stage(&partition.task.job, bytes)) {
+        if let Some(piece) = small.and_then(|it| it.stage(&partition.task, bytes)) {
             self.set_piece(piece);
         } else if let Some(bundles) = &resources.bundles {
             bundles.allow_objects(partition).await?;
