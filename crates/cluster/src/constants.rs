@@ -163,6 +163,10 @@ pub(crate) const BLOCKED_RELEASE_RENEWALS: u32 = 16;
 /// doubling intervals. Meanwhile standbys learn where its pieces are now.
 pub(crate) const SWEEP_DELAY: Duration = Duration::from_secs(15);
 
+/// How far a founder raises the placement's version above every term that the bucket shows. That is far more than can
+/// pass before a member takes a slot, and its bundle lands.
+pub(crate) const TERM_GAP: u64 = 1 << 20;
+
 // Drains and rollouts.
 
 /// How often a draining member reads its targets' leases.

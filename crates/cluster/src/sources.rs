@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tidemark_bundle::{Assignment, Author, Head, Roster, Source};
 
-use crate::constants::RESET_VERSION_GAP;
+use crate::constants::TERM_GAP;
 use crate::placement::{Placement, Slot};
 use crate::plan::Reports;
 
@@ -52,20 +52,21 @@ pub(crate) fn rebuilt(mut next: Placement, heads: &BTreeMap<Author, Option<Head>
     next.slots =
         next.slots.iter().copied().cycle().take(count.unwrap_or(next.slots.len())).collect();
     // `Relist`.
-    let source_of_all = |&author: &Author| {
-        let mut source = Source::new(author);
-        (0..next.slots.len() as u32).for_each(|slot| source.add(slot));
-        source
-    };
-    next.sources = heads.keys().map(source_of_all).collect();
+    next.sources = heads.keys().map(|&author| source_of_all(author, &next)).collect();
     // `TermAboveBirths` and `TermGap`: a bundle with a higher term may have yet to land.
     let terms = indexes().flat_map(|index| index.terms.values().copied());
     if let Some(highest) = terms.chain(heads.keys().map(|author| author.born)).max() {
-        next.version = next.version.max(highest.saturating_add(RESET_VERSION_GAP));
+        next.version = next.version.max(highest.saturating_add(TERM_GAP));
         next.admits_from = next.version;
     }
     for slot in &mut next.slots {
         (slot.since, slot.moving) = (next.version, None);
     }
     next
+}
+
+pub(crate) fn source_of_all(author: Author, placement: &Placement) -> Source {
+    let mut source = Source::new(author);
+    (0..placement.slots.len() as u32).for_each(|slot| source.add(slot));
+    source
 }

@@ -14,7 +14,7 @@ use crate::lease::MemberId;
 use crate::overlapping_retry::retry_until_available;
 use crate::placement::Placement;
 use crate::plan::Reports;
-use crate::sources::{next_sources, rebuilt};
+use crate::sources::{next_sources, rebuilt, source_of_all};
 
 impl Shared {
     /// Lets the node's bundles read the placement.
@@ -88,7 +88,16 @@ impl Shared {
         let heads =
             heads.await.inspect_err(|error| tracing::error!(%error, "cannot found the cluster"));
         let heads = BTreeMap::from_iter(heads.ok()?.into_iter().flatten());
-        Some(rebuilt(Placement { uses_bundles, ..planned }, &heads))
+        let mut next = rebuilt(Placement { uses_bundles, ..planned }, &heads);
+        // Its members were born before the gap. So until they have bundles, the name of one who never joins tells the
+        // next founder of their terms.
+        if !heads.is_empty() {
+            let witness = Author { born: next.version - 1, random: env.random() };
+            retry_until_available(env, lease, || register(&self.storage, witness)).await;
+            next.sources.push(source_of_all(witness, &next));
+            next.sources.sort_by_key(|source| source.author);
+        }
+        Some(next)
     }
 
     async fn seal(&self, author: Author) {

@@ -6,11 +6,13 @@ use tidemark_bundle::{Author, BundleId, SEALS};
 use tidemark_storage::{Object, Tag};
 
 use crate::actors::ensure_running;
+use crate::bad_takeovers::{cut_from_leases, suffer};
 use crate::constants::{LATE_REQUESTS_LAND, MAX_NODES};
 use crate::failpoints::{Failpoint, Paused};
 use crate::faults::{a_while, armed};
 use crate::machine::{Host, Process};
 use crate::new_cluster::FOLDER;
+use crate::oracle::bundles;
 use crate::world::World;
 
 /// For a while, one copy of a bundle or of a seal is corrupt or missing. Or neither copy of a head can be read, and
@@ -18,8 +20,19 @@ use crate::world::World;
 pub(crate) async fn damage(world: &World) -> Option<()> {
     let damaged = match world.rng.one_in(4) {
         true => corrupt_head(world)?,
-        false => vec![damage_one_copy(world)?],
+        false => vec![damage_one_copy(world, world.rng.one_in(3))?],
     };
+    put_back_later(world, damaged).await;
+    Some(())
+}
+
+pub(crate) async fn lose_a_seal(world: &World) -> Option<()> {
+    put_back_later(world, vec![damage_one_copy(world, true)?]).await;
+    Some(())
+}
+
+async fn put_back_later(world: &World, damaged: Vec<(String, Object)>) {
+    bundles::check_successor(world);
     world.sleep(a_while(&world.rng)).await;
     let is_there = |path: &String| world.objects.stored(path).is_some();
     for (path, whole) in damaged {
@@ -28,20 +41,18 @@ pub(crate) async fn damage(world: &World) -> Option<()> {
         }
         world.bundles.lock().damaged.remove(&path);
     }
-    Some(())
 }
 
 /// The same for one copy, which nobody puts back.
 pub(crate) fn damage_for_good(world: &World) {
-    if world.plan.has_bundles() && damage_one_copy(world).is_some() {
+    if world.plan.has_bundles() && damage_one_copy(world, false).is_some() {
         world.trace.count("bundle damaged through a restart");
     }
 }
 
-fn damage_one_copy(world: &World) -> Option<(String, Object)> {
+fn damage_one_copy(world: &World, wants_seal: bool) -> Option<(String, Object)> {
     let rng = &world.rng;
     let mut paths = world.objects.stored_paths();
-    let wants_seal = rng.one_in(3);
     paths.retain(|path| path.starts_with(SEALS) == wants_seal && other_copy(world, path).is_some());
     let path = rng.any(paths).filter(|_| world.bundles.lock().damaged.is_empty())?;
     let whole = world.objects.stored(&path)?;
@@ -72,7 +83,7 @@ fn corrupt_head(world: &World) -> Option<Vec<(String, Object)>> {
         *bytes.last_mut()? ^= 1;
         world.note(format_args!("{path} is corrupt"));
         world.objects.tamper(path, Some(Object { bytes: bytes.into(), ..whole.clone() }));
-        world.plan.partitions().for_each(|it| world.facts.of(it).corrupt.push(path.clone()));
+        facts.were_unreadable.insert(path.clone());
         facts.damaged.insert(path.clone());
     }
     world.trace.count("both copies of a head corrupt");
@@ -113,15 +124,24 @@ async fn bring_bundles_back(world: &World) -> Option<()> {
     Some(())
 }
 
-/// All nodes stop, one of them perhaps with a bundle unsent. The placement and the leases are deleted, or replaced by
+/// All nodes stop, one of them perhaps with a bundle unsent, or with its claim of a dead node's slots. The placement and the leases are deleted, or replaced by
 /// old copies, and other nodes start. Then the first ones wake.
-async fn replace_cluster_under_zombies(world: &Arc<World>) -> Option<()> {
+pub(crate) async fn replace_cluster_under_zombies(world: &Arc<World>) -> Option<()> {
     let rng = &world.rng;
     let paths = || world.objects.stored_paths().into_iter().filter(|path| path.starts_with(FOLDER));
     let is_copied = rng.one_in(2);
     let old =
         Vec::from_iter(paths().filter(|_| is_copied).map(|it| (world.objects.stored(&it), it)));
     world.sleep(a_while(rng)).await;
+    let dead = match rng.below(3) {
+        0 => world.nodes.alive(),
+        1 => Vec::from_iter(rng.any(world.nodes.alive())),
+        _ => Vec::new(),
+    };
+    dead.iter().for_each(Process::kill);
+    if world.nodes.alive().is_empty() {
+        ensure_running(world, Host::Node(0));
+    }
     let writer = armed(world, Failpoint::WritingManifest, None).await;
     world.nodes.forbid_starts()?;
     let zombies = Vec::from_iter(world.nodes.alive().into_iter().map(|node| Paused::new(node, 0)));
@@ -134,7 +154,11 @@ async fn replace_cluster_under_zombies(world: &Arc<World>) -> Option<()> {
     (0..MAX_NODES).for_each(|node| ensure_running(world, Host::Node(node)));
     world.sleep(rng.millis(10_000..60_000)).await;
     let woken = Vec::from_iter(zombies.iter().map(|zombie| zombie.process.clone()));
+    let cut = Vec::from_iter(
+        woken.iter().filter(|_| rng.one_in(2)).flat_map(|it| cut_from_leases(it.host)),
+    );
     drop((writer, zombies));
+    suffer(world, &cut, rng.millis(1_000..25_000)).await;
     // If no other node could start, they would wait for `tidemark reset-placement`.
     world.sleep(rng.millis(1_000..20_000)).await;
     woken.iter().for_each(Process::kill);

@@ -20,6 +20,8 @@ pub(crate) enum Failpoint {
     Staged,
     /// A node is about to write a manifest by compare-and-swap.
     WritingManifest,
+    /// A node is about to read a seal, mostly since it has stored a bundle.
+    LookingForSeal,
     /// A node is about to delete files.
     Deleting,
 }

@@ -129,6 +129,9 @@ pub(crate) async fn run_nemesis(world: &Arc<World>) {
     if [KillNode, StalePrimary].iter().any(|fault| world.plan.faults.contains(fault)) {
         world.simulator.detach(cut_compactions_short(world.clone(), world.active.add_one()));
     }
+    if world.plan.has_bundles() && world.rng.one_in(2) {
+        world.simulator.detach(crate::bad_takeovers::run(world.clone(), world.active.add_one()));
+    }
     while world.executor.now() < world.plan.active {
         world.sleep(world.rng.up_to(world.plan.fault_gap)).await;
         let chosen = FAULTS.iter().filter(|(fault, _)| world.plan.faults.contains(fault));
@@ -250,7 +253,7 @@ async fn restart(world: &Arc<World>, node: usize) -> Option<()> {
     Some(())
 }
 
-async fn crash(world: &Arc<World>, process: Process) {
+pub(crate) async fn crash(world: &Arc<World>, process: Process) {
     world.note(format_args!("{process:?} is killed"));
     process.kill();
     if matches!(process.host, Host::Worker(_)) && world.rng.one_in(2) {

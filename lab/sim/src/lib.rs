@@ -7,6 +7,7 @@
 //! exactly the same again.
 
 mod actors;
+mod bad_takeovers;
 mod batch;
 mod bundle_faults;
 mod constants;

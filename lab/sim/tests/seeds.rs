@@ -222,6 +222,7 @@ const BUNDLE_SITUATIONS: &[&str] = &[
     "copy of a bundle damaged",
     "deleted bundles brought back",
     "file deleted",
+    "member cut off from its lease alone",
     "piece copied",
     "placement replaced under sleeping nodes",
     "primary stopped before a manifest write",

@@ -7,13 +7,14 @@ use std::sync::{Arc, OnceLock};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_bundle::BundleId;
+use tidemark_bundle::{BundleId, FOLDERS, SEALS};
 use tidemark_env::Pool;
 use tidemark_storage::{Bucket, Condition, Error, Listed, Object, Tag};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::failpoints::Failpoint;
 use crate::machine::{Host, Outage, Process, Requests, remote_call};
+use crate::new_cluster::FOLDER as CLUSTER;
 use crate::oracle::{bundles, manifests, restores, snapshots};
 use crate::world::World;
 
@@ -144,7 +145,9 @@ impl BucketClient {
             _ if verb.starts_with("GET") => Requests::Gets,
             _ => Requests::All,
         };
-        if outages.has(Outage::Refused(host, kind)) {
+        let folder = [CLUSTER, FOLDERS[0], FOLDERS[1]].into_iter().find(|it| path.starts_with(it));
+        let is_barred = folder.is_some_and(|it| outages.has(Outage::Barred(host, &verb[..3], it)));
+        if is_barred || outages.has(Outage::Refused(host, kind)) {
             node.sleep(self.world.plan.bucket_latency).await;
             return Err(Error::Unavailable("refused".into()));
         }
@@ -171,7 +174,12 @@ impl BucketClient {
         // A bundle is of every task.
         let mut tasks = match tidemark_tree::partition_of(path) {
             Some(partition) => partition.task.index as usize..partition.task.index as usize + 1,
-            None => 0..BundleId::of_path(path).map_or(0, |_| self.world.plan.tasks),
+            None if point == Failpoint::LookingForSeal => 0..self.world.plan.tasks,
+            None => {
+                0..BundleId::of_path(path)
+                    .filter(|(id, _)| id.number > 0)
+                    .map_or(0, |_| self.world.plan.tasks)
+            }
         };
         if tasks.any(|task| self.world.failpoints.trigger(point, &self.node, task)) {
             tidemark_env::yield_now().await;
@@ -182,6 +190,9 @@ impl BucketClient {
 #[async_trait]
 impl Bucket for BucketClient {
     async fn get(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error> {
+        if path.starts_with(SEALS) {
+            self.reach(Failpoint::LookingForSeal, path).await;
+        }
         let unless = unless.cloned();
         let served = Arc::new(OnceLock::new());
         let read = {

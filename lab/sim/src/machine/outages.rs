@@ -25,6 +25,8 @@ pub(crate) enum Outage {
     Delayed(Host, Requests, Duration),
     /// It refuses them.
     Refused(Host, Requests),
+    /// The bucket refuses that host's GETs or PUTs in one folder.
+    Barred(Host, &'static str, &'static str),
     /// Each read of a node's disk takes so much longer.
     SlowDisk(Host, Duration),
     /// Streams break at random.

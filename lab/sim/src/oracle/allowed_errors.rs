@@ -22,7 +22,10 @@ pub(crate) fn check(world: &World, partitions: impl IntoIterator<Item = Partitio
             let named = |partition| {
                 world.facts.of(partition).corrupt.iter().any(|object| message.contains(object))
             };
-            if partitions.any(named) {
+            let bundles = world.bundles.lock();
+            if bundles.were_unreadable.iter().any(|it| message.contains(it))
+                || partitions.any(named)
+            {
                 world.trace.count("corrupt object named");
             } else {
                 world.violate("false alarm", message.clone());

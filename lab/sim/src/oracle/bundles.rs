@@ -35,6 +35,8 @@ pub(crate) struct Facts {
     undecided_ms: u64,
     /// The objects that a fault has corrupted or removed, until it puts them back.
     pub(crate) damaged: BTreeSet<String>,
+    /// The copies of the bundles that a fault has ever left without a sound one. An error may name them.
+    pub(crate) were_unreadable: BTreeSet<String>,
 }
 
 pub(crate) struct Landed {
@@ -46,8 +48,11 @@ pub(crate) struct Landed {
 struct Member {
     process: Process,
     is_sealed: bool,
-    /// Of its last decided bundle.
+    /// Its last decided bundle, and that one's base.
+    head: u64,
     base: u64,
+    /// As its decided bundles have them.
+    manifests: BTreeMap<PartitionId, Bytes>,
 }
 
 impl BundleFacts {
@@ -61,11 +66,20 @@ pub(crate) fn written(world: &World, node: &Process, sent_ms: u64, path: &str) {
     let Some(author) = Author::of_path(path) else { return };
     let mut facts = world.bundles.lock();
     let member = facts.members.entry(author);
-    let member =
-        member.or_insert_with(|| Member { process: node.clone(), is_sealed: false, base: 0 });
+    let member = member.or_insert_with(|| Member {
+        process: node.clone(),
+        is_sealed: false,
+        head: 0,
+        base: 0,
+        manifests: BTreeMap::new(),
+    });
     member.is_sealed |= path.starts_with(SEALS);
     let (writer, is_sealed) = (member.process.clone(), member.is_sealed);
     let Some((id, copy)) = BundleId::of_path(path) else { return };
+    if id.number > member.head + 1 {
+        let detail = format!("{node:?} wrote {path}, and a successor may lack the one before");
+        return world.violate("bundle confirmed too early", detail);
+    }
     let bytes = world.objects.stored(path).expect("it has just been written").bytes;
     let landed = facts
         .landed
@@ -98,7 +112,14 @@ pub(crate) fn written(world: &World, node: &Process, sent_ms: u64, path: &str) {
 
 fn decided(world: &World, node: &Process, sent_ms: u64, id: BundleId, index: Index) {
     let mut facts = world.bundles.lock();
-    facts.members.get_mut(&id.author).expect("it has written").base = index.base;
+    let member = facts.members.get_mut(&id.author).expect("it has written");
+    (member.head, member.base) = (member.head.max(id.number), member.base.max(index.base));
+    let mut is_changed = |(_, partition, entry): &&(u32, PartitionId, Arc<Entry>)| {
+        member.manifests.insert(partition.clone(), entry.manifest.clone()).as_ref()
+            != Some(&entry.manifest)
+    };
+    let changed_slots =
+        BTreeSet::from_iter(index.entries.iter().filter(|it| is_changed(it)).map(|it| it.0));
     let (mut own, mut sent_ms) = (BTreeSet::new(), sent_ms);
     for (&slot, &term) in &index.terms {
         let last = facts.terms.get(&slot).copied();
@@ -107,6 +128,10 @@ fn decided(world: &World, node: &Process, sent_ms: u64, id: BundleId, index: Ind
                 .violate("term used again", format!("{node:?} has slot {slot} in term {term}"));
         }
         if last.is_some_and(|(highest, _)| highest > term) {
+            if changed_slots.contains(&slot) {
+                return world
+                    .violate("commit after a takeover", format!("{node:?} in slot {slot}"));
+            }
             world.trace.count("bundle with a slot that is lent");
             continue;
         }
@@ -206,7 +231,7 @@ fn check_pieces(world: &World, node: &Process) {
 }
 
 /// Whoever took all slots over now must find each decided manifest, or a later one.
-fn check_successor(world: &World) {
+pub(crate) fn check_successor(world: &World) {
     let (partitions, is_refused) = {
         let facts = world.bundles.lock();
         (Vec::from_iter(facts.entries.keys().cloned()), facts.damaged.len() > 1)
