@@ -12,7 +12,7 @@ use tidemark_limits::SingleFlight;
 use tidemark_protocol::{PartitionId, TaskId};
 use tidemark_storage::{Error as StorageError, Storage};
 
-use crate::constants::{BACKOFF, MIRROR_KEPT, READ_TIMEOUT, WINDOWS_KEPT};
+use crate::constants::{BACKOFF, HURRIED_INTERVAL, MIRROR_KEPT, READ_TIMEOUT, WINDOWS_KEPT};
 use crate::entry::{Entries, Entry, FileId};
 use crate::error::Error;
 use crate::folder::authors;
@@ -155,6 +155,12 @@ impl Bundles {
         let piece = writer.ledger.lock().stage(task, bytes, self.0.env.now())?;
         writer.wanted.notify_one();
         Some(piece)
+    }
+
+    /// Has bundles follow each other faster for a moment, since a task waits for its flushes.
+    pub fn hurry(&self) {
+        let until = self.0.env.now() + HURRIED_INTERVAL.1;
+        self.writer().into_iter().for_each(|writer| *writer.hurried_until.lock() = until);
     }
 
     /// Call it before a file of a claimed partition is uploaded as an object of its own. See [`Entry::has_objects`].

@@ -14,8 +14,8 @@ use tidemark_storage::Storage;
 use tokio::sync::Notify;
 
 use crate::constants::{
-    BACKOFF, COMMIT_BURST, COMMIT_INTERVAL, COPY_RETRY, GATHERING, LATE_PUT_LISTINGS,
-    READS_AT_ONCE, SEAL_CHECK_INTERVAL, TIDY_INTERVAL,
+    BACKOFF, COMMIT_BURST, COMMIT_INTERVAL, COPY_RETRY, GATHERING, HURRIED_INTERVAL,
+    LATE_PUT_LISTINGS, READS_AT_ONCE, SEAL_CHECK_INTERVAL, TIDY_INTERVAL,
 };
 use crate::entry::{Entry, FileId};
 use crate::error::Error;
@@ -34,6 +34,7 @@ pub(crate) struct Writer {
     storage: Storage,
     pub author: Author,
     pub ledger: Mutex<Ledger>,
+    pub hurried_until: Mutex<Instant>,
     /// The next bundle may be due sooner.
     pub wanted: Notify,
     /// There may be a slot to load.
@@ -93,8 +94,8 @@ impl Commit<'_> {
 impl Writer {
     pub fn new(env: Env, storage: Storage, author: Author) -> Self {
         let ledger = Ledger::new(author, env.now()).into();
-        let (wanted, assigned, loaded, progress) = Default::default();
-        Self { env, storage, author, ledger, wanted, assigned, loaded, progress }
+        let (hurried_until, wanted, assigned, loaded, progress) = Default::default();
+        Self { env, storage, author, ledger, hurried_until, wanted, assigned, loaded, progress }
     }
 
     /// Ends once it finds its seal.
@@ -170,10 +171,11 @@ impl Writer {
                     _ = env.timeout(wait, self.wanted.notified()).await
                 }
                 Some(_) => {
-                    let wait =
-                        pace.wait_for(env.now(), COMMIT_INTERVAL, COMMIT_INTERVAL * COMMIT_BURST);
+                    let is_hurried = env.now() < *self.hurried_until.lock();
+                    let cost = if is_hurried { HURRIED_INTERVAL.0 } else { COMMIT_INTERVAL };
+                    let wait = pace.wait_for(env.now(), cost, COMMIT_INTERVAL * COMMIT_BURST);
                     env.sleep(wait.max(GATHERING)).await;
-                    pace.take(env.now(), COMMIT_INTERVAL);
+                    pace.take(env.now(), cost);
                     let upload = self.ledger.lock().begin(env.now());
                     if !self.commit(upload).await {
                         return;

@@ -165,6 +165,11 @@ impl Writer {
         Ok(())
     }
 
+    /// Says that the owner is waiting for the next [`Writer::publish`], which is then worth more requests.
+    pub fn hurry(&self) {
+        self.manifest.io.resources.bundles.as_ref().inspect(|bundles| bundles.hurry());
+    }
+
     /// Queues the files that no manifest names, or ever will, for deletion after the grace period.
     pub async fn scan_for_orphans(&self) -> Result<(), Error> {
         let has_no_manifest = self.manifest.version().number == 0;

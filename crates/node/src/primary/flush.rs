@@ -181,6 +181,11 @@ impl Flusher<'_> {
         let meta = last.meta.clone();
         let changes = flushes.iter().map(|flush| &flush.snapshots);
         let changes = changes.fold(SnapshotChanges::default(), SnapshotChanges::followed_by);
+        let is_awaited =
+            |state: &State| state.schedule.is_hurried(env.now()) || state.is_replaying(meta.offset);
+        if is_awaited(&primary.state()) {
+            primary.writer.hurry();
+        }
         primary.writer.publish_with(batches, meta.clone(), &changes).await?;
 
         let (mut state, took) = (primary.state(), env.now() - began);
