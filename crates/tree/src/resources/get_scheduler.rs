@@ -18,6 +18,12 @@ use crate::error::Error;
 const GET_BURST: Duration = Duration::from_millis(25);
 /// Queued background work may use only this much of the burst, which leaves the rest to reads.
 const BACKGROUND_GET_BURST: Duration = Duration::from_millis(5);
+/// The budget holds in any stretch of this length.
+const GET_WINDOW: Duration = Duration::from_secs(1);
+/// A takeover may spend this much of the budget at once, as far as the last [`GET_WINDOW`] has left it unused.
+const SPRINT: Duration = Duration::from_millis(500);
+/// It takes this many times as long to save that up again, since other GETs are held back after it.
+const SPRINT_REST: u32 = 20;
 /// A job's reads are refused once its queue would take this many seconds at the node's whole rate.
 const MAX_GET_QUEUE_S: usize = 5;
 /// A compaction that waits for the background queue to empty starts anyway after this long.
@@ -77,6 +83,9 @@ pub struct GetScheduler {
 #[derive(Default)]
 struct State {
     bucket: TokenBucket,
+    sprints: TokenBucket,
+    /// When the permits of the last [`GET_WINDOW`] were granted.
+    recent: VecDeque<Instant>,
     flushes: TokenBucket,
     young_runs: TokenBucket,
     /// In the order of [`Priority`].
@@ -124,9 +133,12 @@ impl GetScheduler {
             let may_bypass = priority == Priority::Read
                 && !state.is_scarce()
                 && state.bypasses + 1 < RESERVED.len();
-            if (!state.is_serving || may_bypass) && state.bucket.debt(now) <= GET_BURST {
+            let has_room = state.wait_for_window(now, self.interval).is_zero();
+            if has_room && (!state.is_serving || may_bypass) && state.bucket.debt(now) <= GET_BURST
+            {
                 state.bypasses = if state.is_serving { state.bypasses + 1 } else { 0 };
                 state.bucket.take(now, self.interval);
+                state.recent.push_back(now);
                 return Ok(());
             }
             let queue = &mut state.queues[priority as usize];
@@ -141,6 +153,15 @@ impl GetScheduler {
             self.env.detach(self.clone().serve());
         }
         permit.await.map_err(|_| Error::stopping())
+    }
+
+    /// Takes a permit ahead of the pace, for a takeover's images.
+    pub fn try_sprint(&self) -> bool {
+        let (now, mut state) = (self.env.now(), self.state.lock());
+        let may_sprint = state.wait_for_window(now, self.interval).is_zero()
+            && state.sprints.try_take(now, self.interval * SPRINT_REST, SPRINT * SPRINT_REST);
+        state.recent.extend(may_sprint.then_some(now));
+        may_sprint
     }
 
     /// Whether a queue of the job's reads is half full, so that a long scan would soon meet a refusal.
@@ -210,7 +231,9 @@ impl GetScheduler {
 
     /// Gives back a permit that was not used.
     pub fn refund(&self) {
-        self.state.lock().bucket.refund(self.interval);
+        let mut state = self.state.lock();
+        state.bucket.refund(self.interval);
+        state.recent.pop_back();
     }
 
     fn is_overdue(&self) -> bool {
@@ -225,16 +248,16 @@ impl GetScheduler {
                     state.starved_at = Some(now);
                 }
                 let reserved = if self.is_overdue() { &RESERVED_WHILE_OVERDUE } else { &RESERVED };
-                while state.bucket.debt(now) <= state.burst() {
+                while state.wait(now, self.interval).is_zero() {
                     if !state.grant_next(reserved) {
                         state.is_serving = false;
                         return;
                     }
                     state.bucket.take(now, self.interval);
+                    state.recent.push_back(now);
                 }
                 // A read that is queued meanwhile may be due sooner.
-                (state.bucket.debt(now) - state.burst())
-                    .min(self.interval.max(BACKGROUND_GET_BURST))
+                state.wait(now, self.interval).min(self.interval.max(BACKGROUND_GET_BURST))
             };
             self.env.sleep(wait).await;
         }
@@ -244,6 +267,18 @@ impl GetScheduler {
 impl State {
     fn is_scarce(&self) -> bool {
         self.queues[..Priority::Background as usize].iter().any(|queue| !queue.jobs.is_empty())
+    }
+
+    /// Until the next permit for a queue.
+    fn wait(&mut self, now: Instant, interval: Duration) -> Duration {
+        self.bucket.debt(now).saturating_sub(self.burst()).max(self.wait_for_window(now, interval))
+    }
+
+    /// Until one more GET fits into the window. Only a sprint can fill that, since it has room for a burst.
+    fn wait_for_window(&mut self, now: Instant, interval: Duration) -> Duration {
+        while self.recent.pop_front_if(|at| now - *at >= GET_WINDOW).is_some() {}
+        let is_full = interval * self.recent.len() as u32 > GET_WINDOW + GET_BURST;
+        if is_full { GET_WINDOW - (now - self.recent[0]) } else { Duration::ZERO }
     }
 
     fn burst(&self) -> Duration {
@@ -322,6 +357,32 @@ mod tests {
         assert_eq!(shares([("a", ColdRead), ("a", Warming)]).await, [50, 350]);
         let all = [Background, ColdRead, Warming, Read].map(|priority| ("a", priority));
         assert_eq!(shares(all).await, [50, 50, 100, 200]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_takeover_spends_what_is_unused_at_once_and_no_second_passes_the_budget() {
+        for (usual_per_s, at_once) in [(20, 50..=53), (77, 25..=28)] {
+            let (scheduler, job) =
+                (GetScheduler::new(Env::seeded(1), 100), Name::new("job").unwrap());
+            let (env, mut times) = (&scheduler.env, Vec::new());
+            let get = async |priority| match priority == Warming && scheduler.try_sprint() {
+                true => Ok(env.now()),
+                false => scheduler.acquire(&job, priority).await.map(|()| env.now()),
+            };
+            for _ in 0..2 * usual_per_s {
+                times.push(get(Background).await.unwrap());
+                env.sleep(GET_WINDOW / usual_per_s).await;
+            }
+            let began = env.now();
+            times.extend(
+                futures::future::try_join_all((0..400).map(|_| get(Warming))).await.unwrap(),
+            );
+            let count =
+                |from, within| times.iter().filter(|&&at| at >= from && at - from < within).count();
+            assert!(at_once.contains(&count(began, Duration::from_millis(1))));
+            assert!(times.iter().all(|&from| count(from, GET_WINDOW) <= 103));
+            assert!(env.now() - began < Duration::from_millis(4100));
+        }
     }
 
     #[tokio::test(start_paused = true)]
