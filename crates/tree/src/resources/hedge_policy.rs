@@ -1,7 +1,7 @@
 //! When to hedge a GET that a read is waiting for. No I/O.
 //!
-//! Hedges have a budget, as retries have in gRPC: every GET earns a part of one, so they are never
-//! most of a node's GETs. Where latency varies widely, the first of four responses comes far sooner
+//! Hedges have a budget, as retries have in gRPC: every GET or PUT of a file earns a part of one, so they are never
+//! most of a node's requests. Where latency varies widely, the first of four responses comes far sooner
 //! than one alone. So while misses are few among all GETs, each is sent four times at once. The last
 //! half of the budget is only for stragglers.
 
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-/// It takes this many GETs to earn a hedge, so in the long run at most a third of all are hedges.
+/// It takes this many requests to earn a hedge, so in the long run at most a third of all are hedges.
 const GETS_PER_HEDGE: u32 = 2;
 /// Unused hedges are saved up to this many.
 const MAX_SAVED_HEDGES: u32 = 50;
@@ -47,7 +47,7 @@ impl HedgePolicy {
         if is_at_once { Duration::ZERO } else { Duration::from_secs_f64(2.0 * mean_s) }
     }
 
-    /// For each GET of a file, but not for its hedges.
+    /// For each GET or PUT of a file, but not for its hedges.
     pub fn earn(&self) {
         let owed_gets = &mut self.state.lock().owed_gets;
         *owed_gets = owed_gets.saturating_sub(1);
