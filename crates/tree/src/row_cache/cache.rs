@@ -118,9 +118,10 @@ impl RowCache {
         self.has_gets() && !self.has_pages.load(Relaxed)
     }
 
-    /// Beside a disk cache, misses bring their chunks there instead.
+    /// Beside a disk cache, misses bring their chunks there instead. One that only waits for the table to
+    /// reach a flush says nothing of what that lacks.
     pub(super) fn note_miss(&self, newest_rows: u8, is_first_load: bool) {
-        if !self.all.has_disk {
+        if !self.all.has_disk && !self.warm_up.is_filling() {
             let mut misses = self.misses.lock();
             // Lookups that filters answer are not among the hits, so time forgives too.
             let now = self.io.resources.env.now();
@@ -237,8 +238,9 @@ impl RowCache {
         if !is_wanted || self.all.is_overfull() || size_bytes > self.max_entry_bytes() {
             return false;
         }
-        // Nobody keeps this table up to date.
-        if self.with_table(|table| table.target < flush_id)
+        // Nobody keeps an empty table up to date. Any other is only waiting for its flush to be applied.
+        if self.is_empty()
+            && self.with_table(|table| table.target < flush_id)
             && !self.warm_up.is_filling()
             && let Ok(_catch_up_lock) = self.catch_up_lock.try_lock()
         {

@@ -38,11 +38,10 @@ impl FlushBase {
         Self { flush_id: version.flush_id, empty_from, settings, highest_suffixes }
     }
 
-    /// If `key` is above all rows of its prefix, the keys from it to that prefix's end.
-    pub(super) fn appended_range(&self, key: &[u8]) -> Option<KeyRange> {
+    /// The prefix of `key`, if all the rows of that are below `key`.
+    pub(super) fn appended_prefix<'k>(&self, key: &'k [u8]) -> Option<&'k [u8]> {
         let prefix = self.settings.range_prefix().of(key)?;
         let highest = *self.highest_suffixes.get(&self.settings.tag_of(key))?;
-        (abbreviated_key::suffix(key, prefix.len()) > highest)
-            .then(|| KeyRange { start: Bytes::copy_from_slice(key), ..KeyRange::prefix(prefix) })
+        (abbreviated_key::suffix(key, prefix.len()) > highest).then_some(prefix)
     }
 }

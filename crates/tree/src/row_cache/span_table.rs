@@ -270,6 +270,17 @@ impl SpanTable {
         });
     }
 
+    /// Gives the rows from `start` to `end`, which have just been written, spans of their own. Their later
+    /// writes then count for them, and they outlast their neighbours.
+    pub fn note_written(&mut self, (start, end): (&[u8], Option<&[u8]>), newest_rows: u8) {
+        self.split_at(start, false);
+        end.inspect(|end| self.split_at(end, false));
+        self.image.change_usage(below(end), |slot| {
+            let newest_rows = newest_rows.max(slot.usage.newest_rows);
+            is_below(start, slot.span.end()).then_some(Usage { newest_rows, ..slot.usage })
+        });
+    }
+
     /// Learns that `rows`, in key order, are all that live from `start` to `end` as of
     /// [`SpanTable::target`]. What is known already stays as it is, so a scan cools no hot row.
     pub fn learn(

@@ -11,6 +11,7 @@ use tidemark_protocol::KeyRange;
 
 use super::cache::RowCache;
 use super::flush_base::FlushBase;
+use super::span::just_after;
 use super::span_table::{FlushPeriod, Keep, Origin, UNKNOWN_LIMIT};
 use super::version_with_cache::SuperVersion;
 use crate::format::Entry;
@@ -54,14 +55,39 @@ pub(super) async fn prepare_for_writes(
     }
 }
 
+/// Until its first read, and once memory is tight, has `changes` count for their own rows and prefixes. Those may
+/// lie among many others in a store that has been wholly known, and would be evicted with them.
+pub(super) fn single_out(rows: &RowCache, base: &FlushBase, changes: &[Entry<'_>], keep: Keep) {
+    if rows.was_read() || !rows.all.is_tight() {
+        return;
+    }
+    rows.with_table(|table| {
+        let mut last = None;
+        for Entry { key, .. } in changes {
+            match base.appended_prefix(key) {
+                Some(prefix) if last.replace(prefix) != Some(prefix) => {
+                    let end = KeyRange::prefix(prefix).end;
+                    table.note_written((prefix, end.as_deref()), UNKNOWN_LIMIT);
+                }
+                None if matches!(keep, Keep::Rows { .. }) => {
+                    table.note_written((key, Some(&just_after(key))), 0);
+                }
+                _ => {}
+            }
+        }
+    });
+}
+
 /// Has each prefix that `changes` append to known from there to its end, before they are applied.
 async fn learn_appends(rows: &RowCache, base: &FlushBase, changes: &[Entry<'_>]) {
     for some in changes.chunks(APPENDS_PER_YIELD) {
-        let mut ranges = Vec::from_iter(some.iter().filter_map(|it| base.appended_range(it.key)));
-        ranges.dedup_by(|next, first| next.end == first.end);
-        for KeyRange { start, end } in &ranges {
+        let appended = some.iter().filter_map(|it| Some((it.key, base.appended_prefix(it.key)?)));
+        let mut ranges = Vec::from_iter(appended);
+        ranges.dedup_by_key(|(_, prefix)| *prefix);
+        for (start, prefix) in &ranges {
+            let end = KeyRange::prefix(prefix).end;
             rows.with_table(|table| {
-                table.learn((start, end.as_deref()), &[], Origin::Write, UNKNOWN_LIMIT)
+                table.learn((start, end.as_deref()), &[], Origin::Write, UNKNOWN_LIMIT);
             });
         }
         if some.len() == APPENDS_PER_YIELD && !ranges.is_empty() {

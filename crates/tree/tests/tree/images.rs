@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use tidemark_protocol::{Direction, KeyRange, Prefix, Settings, Timestamp};
 use tidemark_tree::{Config, PartitionMeta, Row, Warmth, Writer};
 
-use crate::world::{Node, Update, World, head, key, put, records, value};
+use crate::world::{LATENCY, MANIFEST, Node, Update, World, head, key, put, records, value};
 
 const FLUSH_AGE: Duration = Duration::from_secs(5);
 const ROWS: u64 = 40_000;
@@ -153,4 +153,56 @@ async fn an_image_that_does_not_fit_evicts_nobody_and_is_loaded_once_it_does() {
     read(&writers[0], hot().take(1)).await;
     world.env.sleep(FLUSH_AGE).await;
     assert_eq!(node.metric("hot_sets_loaded"), loaded + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn busy_prefixes_of_a_store_that_was_wholly_known_outlast_their_neighbours() {
+    let (world, busy) = (World::new(1), || (0..6000).step_by(100));
+    let settings = Settings { prefix: Prefix::Bytes(8), ..Settings::default() };
+    let event = |card: u64, time: u64| ([key(card), key(time)].concat(), Some(value(time)), 0);
+    let node = world.node(&cold(), None);
+    let writer = node.claim().await;
+    flush(&world, &writer, settings.clone(), (0..6000).map(|card| event(card, 0)).collect()).await;
+    for time in 1..=20 {
+        let events = busy().map(|card| event(card, time));
+        flush(&world, &writer, settings.clone(), events.collect()).await;
+    }
+    let neighbour = node.tree_of(2).claim(&|| true).await.unwrap();
+    for first in (0..ROWS).step_by(2000) {
+        put(&neighbour, first..first + 2000).await.unwrap();
+    }
+    let view = writer.view().unwrap();
+    for card in busy() {
+        let page =
+            view.page(&KeyRange::prefix(&key(card)), Direction::Reverse, 10, usize::MAX).await;
+        let values = Row::all_of(&page.unwrap()).into_iter().map(|row| row.value);
+        assert!(values.eq((11..=20).rev().map(value)));
+    }
+    assert_eq!(node.metric("row_hits"), busy().count() as u64);
+    assert!(view.get(&event(50, 0).0.into()).await.unwrap().is_some());
+    assert_eq!(node.metric("row_misses"), 1, "the neighbours have been evicted");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_between_a_slow_commit_and_its_change_of_the_image_does_not_empty_that() {
+    let (world, hot) = (World::new(1), || (0..ROWS).step_by(200));
+    put(&world.node(&cold(), None).claim().await, 0..ROWS).await.unwrap();
+    let node = world.node(&cold(), None);
+    let writer = node.claim().await;
+    for _ in 0..2 {
+        read(&writer, hot()).await;
+    }
+    node.link.state.lock().locked.insert(MANIFEST.into());
+    let reads = async {
+        world.env.sleep(FLUSH_AGE).await;
+        node.link.state.lock().locked.clear();
+        for _ in 0..2000 {
+            read(&writer, hot().take(1)).await;
+            world.env.sleep(LATENCY / 4).await;
+        }
+    };
+    join(put(&writer, [1]), reads).await.0.unwrap();
+    let hits = node.metric("row_hits");
+    read(&writer, hot()).await;
+    assert_eq!(node.metric("row_hits") - hits, hot().count() as u64);
 }
