@@ -73,7 +73,8 @@ pub async fn save_image(version: &SuperVersion, is_urgent: bool) -> Result<Optio
     let is_due =
         may_be_saved(version) && version.hot_set.as_ref().filter(is_recent).is_none_or(is_better);
     // Anything under a block costs no more to miss than to load.
-    let is_tiny = protected_bytes < version.io.resources.config.block_bytes as u64;
+    let is_tiny =
+        protected_bytes.min(version.run_bytes()) < version.io.resources.config.block_bytes as u64;
     let parts = match (is_due, is_tiny) {
         (false, _) => None,
         (true, true) => version.hot_set.as_ref().map(|_| Vec::new()),
