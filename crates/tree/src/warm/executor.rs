@@ -124,7 +124,7 @@ impl Lane {
         let slots = (resources.config.gets_per_s / LOADS_IN_FLIGHT_PART).max(MIN_LOADS_IN_FLIGHT);
         Urgency::ALL.map(|urgency| {
             let (class, priority) = match urgency {
-                Urgency::Reads => (Class::Read, Priority::Warming),
+                Urgency::Reads | Urgency::Claim => (Class::Read, Priority::Warming),
                 _ => (Class::Background, Priority::Background),
             };
             Arc::new(Self {

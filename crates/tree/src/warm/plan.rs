@@ -30,6 +30,8 @@ impl Role {
 pub enum Urgency {
     /// Reads are missing it.
     Reads,
+    /// A claim waits for it. Reads turn to it as soon as that has ended.
+    Claim,
     /// The switch to the next manifest waits for it, and so does the owner's floor.
     Switch,
     /// A running compaction has written it, or it is loaded from the disk cache.
@@ -41,12 +43,13 @@ pub enum Urgency {
 }
 
 impl Urgency {
-    pub const ALL: [Self; 5] = [Self::Reads, Self::Switch, Self::Soon, Self::Move, Self::Spare];
+    pub const ALL: [Self; 6] =
+        [Self::Reads, Self::Claim, Self::Switch, Self::Soon, Self::Move, Self::Spare];
 
     /// Whether its downloads fill the disk cache. The others keep a warm replica up to date, and come
     /// no faster than its primary writes.
     pub fn fills(self) -> bool {
-        !matches!(self, Self::Switch | Self::Soon)
+        !matches!(self, Self::Claim | Self::Switch | Self::Soon)
     }
 }
 
@@ -71,6 +74,8 @@ pub enum Stage {
     First,
     /// Only the one that it is about to switch to.
     Next,
+    /// Only the one that it is claiming.
+    Claimed,
     /// None yet: a running compaction has written it.
     Upcoming,
 }
@@ -152,6 +157,7 @@ pub fn plan(role: Role, warmth: Warmth, files: &[FileState], mut room: Room) -> 
 
 fn urgency(role: Role, file: &FileState) -> Urgency {
     match (role, file.stage) {
+        (_, Stage::Claimed) => Urgency::Claim,
         (Role::MoveTarget, _) | (Role::Hurried, Stage::Current) => Urgency::Move,
         (_, Stage::Upcoming | Stage::Late) => Urgency::Soon,
         (Role::Serving, Stage::Current) => Urgency::Reads,

@@ -258,3 +258,74 @@ async fn a_former_primarys_update_without_a_manifest_does_not_make_its_successor
     let late = former.manifest_update().borrow().without_manifest.clone();
     assert!(successor.tree.follow(late).await.is_err() && successor.tree.is_awake());
 }
+
+/// The primary has committed `megabytes` that it never told its warm standby of. Returns the GETs that
+/// reads wait for once the standby's claim has ended, and how long that took.
+async fn misses_after_takeover(
+    config: &Config,
+    megabytes: u64,
+    meanwhile: impl AsyncFnOnce(&World, &Node),
+) -> (u64, f64) {
+    let world = &World::new(1);
+    let writer = written(world.node(config, None).tree, 1).await;
+    let standby = on_slow_link(world, config);
+    while standby.tree.follow(update(&writer)).await.is_err() {}
+    put(&writer, 9000..(1 + megabytes) * 9000).await.unwrap();
+    drop(writer);
+    let takeover = async {
+        let took_s = seconds(world, standby.claim()).await;
+        all_rows(&standby.tree.view().unwrap()).await.unwrap();
+        (standby.tree.miss_gets(), took_s)
+    };
+    tokio::join!(takeover, meanwhile(world, &standby)).0
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_stay_on_the_old_manifest_until_a_claim_has_the_files_of_the_new_one() {
+    let (misses, took_s) = misses_after_takeover(&config(), 4, async |_, _| {}).await;
+    assert!(misses == 0 && took_s > 4.0, "{misses} misses after {took_s} s");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_that_is_woken_during_its_claim_still_loads_the_files_first() {
+    let config = Config { file_bytes: 32 << 10, gets_per_s: 32, ..config() };
+    let wake = async |world: &World, standby: &Node| {
+        world.env.sleep(Duration::from_millis(200)).await;
+        standby.tree.wake();
+    };
+    assert_eq!(misses_after_takeover(&config, 1, wake).await.0, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_claim_goes_on_without_files_that_take_too_long() {
+    let (misses, took_s) = misses_after_takeover(&config(), 15, async |_, _| {}).await;
+    assert!(misses > 0 && took_s < 11.0, "{misses} misses after {took_s} s");
+}
+
+/// New standbys fill just when their node takes over, and would take their share of GETs. Each claim needs four.
+#[tokio::test(start_paused = true)]
+async fn the_files_of_claims_do_not_queue_behind_the_fills_of_new_standbys() {
+    let world = &World::new(1);
+    let scarce = Config { gets_per_s: 200, ..config() };
+    let (old, new) = (world.node(&config(), None), world.node(&scarce, Some(Disk::new(1 << 30))));
+    let (mut trees, mut fills) = (Vec::new(), Vec::new());
+    for task in 0..20 {
+        let (writer, standby) =
+            (old.tree_of(task).claim(&|| true).await.unwrap(), new.tree_of(task));
+        put(&writer, 0..100).await.unwrap();
+        standby.follow(update(&writer)).await.unwrap();
+        put(&writer, 100..200).await.unwrap();
+        trees.push(standby);
+    }
+    let small_files = world.node(&Config { file_bytes: 16 << 10, ..config() }, None);
+    for task in 20..28 {
+        fills.push((new.tree_of(task), written(small_files.tree_of(task), 4).await));
+    }
+    let fill = join_all(fills.iter().map(|(tree, writer)| tree.follow(update(writer))));
+    let claims = async {
+        world.env.sleep(Duration::from_millis(500)).await;
+        seconds(world, join_all(trees.iter().map(|tree| tree.claim(&|| true)))).await
+    };
+    let took_s = tokio::join!(claims, fill).0;
+    assert!(trees.iter().all(|tree| tree.lacking_bytes() == 0) && took_s < 0.45, "{took_s} s");
+}
