@@ -14,7 +14,7 @@ use rust_rocksdb::{
 use serde::Deserialize;
 use tidemark_payments::Table;
 
-use super::Rocks;
+use super::{Rocks, table_of};
 use crate::read_pool::{ReadPool, Reads};
 use crate::row_format::live_value;
 use crate::{Database, Host, Setup};
@@ -29,7 +29,7 @@ struct Settings {
     all_tables: String,
     reads: Reads,
     seen: Family,
-    profile: Family,
+    profile: Option<Family>,
     history: Family,
 }
 
@@ -73,12 +73,11 @@ impl RocksHost {
 
     fn family(
         &self,
-        table: Table,
+        (table, family): (Table, &Family),
         memory_bytes: u64,
         oldest_ms: &Arc<AtomicU64>,
     ) -> Result<ColumnFamilyDescriptor> {
-        let Settings { all_tables, seen, profile, history, .. } = &self.settings;
-        let family = [seen, profile, history][table as usize];
+        let all_tables = &self.settings.all_tables;
         let (mut options, mut blocks) = (Options::default(), BlockBasedOptions::default());
         blocks.set_block_cache(&self.cache);
         options.set_block_based_table_factory(&blocks);
@@ -88,8 +87,8 @@ impl RocksHost {
         let mut options = amend(amend(options, all_tables)?, &family.options)?;
         if table != Table::Profile {
             let oldest_ms = oldest_ms.clone();
-            options.set_compaction_filter("retention", move |_, _: &[u8], stored: &[u8]| {
-                match live_value(table, stored, oldest_ms.load(Ordering::Relaxed)) {
+            options.set_compaction_filter("retention", move |_, key: &[u8], stored: &[u8]| {
+                match live_value(table_of(table, key), stored, oldest_ms.load(Ordering::Relaxed)) {
                     Some(_) => CompactionDecision::Keep,
                     None => CompactionDecision::Remove,
                 }
@@ -113,10 +112,19 @@ impl Host for RocksHost {
         options.set_write_buffer_manager(&self.write_buffers);
         options.add_event_listener(self.written.clone());
         let oldest_ms = Arc::<AtomicU64>::default();
-        let families = Table::ALL.iter().map(|&table| self.family(table, memory_bytes, &oldest_ms));
+        let Settings { seen, profile, history, .. } = &self.settings;
+        let families = Table::ALL.into_iter().zip([Some(seen), profile.as_ref(), Some(history)]);
+        let families = families.filter_map(|(table, family)| {
+            Some(self.family((table, family?), memory_bytes, &oldest_ms))
+        });
         let families: Vec<_> = families.collect::<Result<_>>()?;
         let db = DB::open_cf_descriptors(&options, self.dir.join(task.to_string()), families)?;
-        Ok(Arc::new(Rocks { db: Arc::new(db), threads: self.threads.clone(), oldest_ms }))
+        Ok(Arc::new(Rocks {
+            db: Arc::new(db),
+            joins_cards: profile.is_none(),
+            threads: self.threads.clone(),
+            oldest_ms,
+        }))
     }
 
     fn metrics(&self) -> Vec<(&'static str, u64)> {

@@ -1,4 +1,4 @@
-//! RocksDB: a database for each task, with a column family for each table.
+//! RocksDB: a database for each task, with a column family for each table, or one for both of a card's.
 
 mod host;
 mod shapes;
@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use rust_rocksdb::{
     ColumnFamily, DB, FlushOptions, ReadOptions, WaitForCompactOptions, WriteBatch, WriteOptions,
 };
-use tidemark_payments::Table;
+use tidemark_payments::{CARD_KEY_BYTES, Table};
 use tokio::task::{block_in_place, spawn_blocking};
 
 pub(crate) use self::host::RocksHost;
@@ -22,6 +22,8 @@ use crate::{Database, Lookup, Rows, Tables, Update, Visitor};
 
 struct Rocks {
     db: Arc<DB>,
+    /// A card's profile lies in `history`, just before its newest event.
+    joins_cards: bool,
     threads: Arc<ReadPool>,
     /// What the compaction filters go by.
     oldest_ms: Arc<AtomicU64>,
@@ -32,9 +34,11 @@ impl Rocks {
         let mut found = Tables::for_payments(lookups.len());
         let ids = lookups.iter().map(|lookup| Some(&lookup.id[..]));
         self.get(Table::Seen, ids, oldest_ms, &mut found[Table::Seen])?;
-        let cards = lookups.iter().map(|lookup| lookup.profile.then_some(&lookup.card[..]));
-        self.get(Table::Profile, cards, oldest_ms, &mut found[Table::Profile])?;
-        self.newest_events(lookups, oldest_ms, &mut found[Table::History])?;
+        if !self.joins_cards {
+            let cards = lookups.iter().map(|lookup| lookup.profile.then_some(&lookup.card[..]));
+            self.get(Table::Profile, cards, oldest_ms, &mut found[Table::Profile])?;
+        }
+        self.seek_cards(lookups, oldest_ms, &mut found)?;
         Ok(found)
     }
 
@@ -57,24 +61,31 @@ impl Rocks {
         Ok(())
     }
 
-    /// One iterator serves the whole batch.
-    fn newest_events(&self, lookups: &[Lookup], oldest_ms: u64, found: &mut Rows) -> Result<()> {
+    /// Reads the newest events, and the profiles if those lie with them. One iterator serves the whole batch.
+    fn seek_cards(&self, lookups: &[Lookup], oldest_ms: u64, found: &mut Tables) -> Result<()> {
         let mut options = ReadOptions::default();
         options.set_prefix_same_as_start(true);
         let mut events = self.db.raw_iterator_cf_opt(family(&self.db, Table::History), options);
         for lookup in lookups {
+            let is_wanted = lookup.events > 0 || self.joins_cards && lookup.profile;
+            if is_wanted {
+                events.seek(lookup.card);
+            }
+            let is_at_profile = is_wanted && events.key() == Some(&lookup.card[..]);
+            if self.joins_cards {
+                found[Table::Profile]
+                    .push_get(events.value().filter(|_| is_at_profile && lookup.profile));
+            }
             for index in 0..lookup.events {
-                if index == 0 {
-                    events.seek(lookup.card)
-                } else {
-                    events.next()
+                if index > 0 || is_at_profile {
+                    events.next();
                 }
                 let Some((key, stored)) = events.item() else { break };
                 let Some((value, time_ms)) = live_row(stored, oldest_ms) else { break };
-                found.push(&StoredKey::new(Table::History, key), value, time_ms);
+                found[Table::History].push(&StoredKey::new(Table::History, key), value, time_ms);
             }
             events.status()?;
-            found.end_answer();
+            found[Table::History].end_answer();
         }
         Ok(())
     }
@@ -109,7 +120,8 @@ impl Database for Rocks {
     async fn flush(&self) -> Result<()> {
         let db = self.db.clone();
         let flush = move || {
-            let families = Table::ALL.map(|table| family(&db, table));
+            let families =
+                Vec::from_iter(Table::ALL.iter().filter_map(|it| db.cf_handle(it.name())));
             db.flush_cfs_opt(&families, &FlushOptions::default())?;
             db.wait_for_compact(&WaitForCompactOptions::default())
         };
@@ -125,7 +137,8 @@ impl Database for Rocks {
         block_in_place(|| {
             rows.seek_to_first();
             while let Some((key, stored)) = rows.item() {
-                if let Some(value) = live_value(table, stored, oldest_ms) {
+                let is_own = table == Table::Seen || table_of(Table::History, key) == table;
+                if is_own && let Some(value) = live_value(table, stored, oldest_ms) {
                     visit(&StoredKey::new(table, key), value);
                 }
                 rows.next();
@@ -141,5 +154,11 @@ impl Database for Rocks {
 }
 
 fn family(db: &DB, table: Table) -> &ColumnFamily {
-    db.cf_handle(table.name()).expect("it was opened with all three")
+    let own = db.cf_handle(table.name());
+    own.or_else(|| db.cf_handle(Table::History.name())).expect("only `profile` may have none")
+}
+
+/// The table of a key in the column family of `table`.
+fn table_of(table: Table, key: &[u8]) -> Table {
+    if key.len() == CARD_KEY_BYTES { Table::Profile } else { table }
 }
