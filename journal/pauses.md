@@ -1,0 +1,63 @@
+# The pauses of a failover and of a mass move
+
+**The problem.** `failover` paused tasks for up to 426 ms, against a target of 100. In the full `rebalance`, the slowest 1% of moves took 5 s, against a target of 1.
+Traces at a scale of 0.06 had suggested a cause for each: a claim that turns reads to files which are not local, and moved tasks that start with no cache and no filter.
+
+## A claim's files
+
+A primary that dies may have committed a file that its standby never heard of. The claim finds it in the manifest. The code had three ways to go on without it, and each now has a test in `fills.rs` that failed before.
+
+| what happened | the test, before; after | the change |
+| --- | --- | --- |
+| The claim waited only 2 s, as a standby does for the sake of the floor. Nothing but segments waits for a claim. | 4 reads missed; none | It waits up to 10 s. |
+| Any other plan, such as that of a standby which is woken, was made for the old manifest. It emptied the claim's queue, which then counted as done. | reads missed; none | The replica keeps the manifest that it is loading, and every plan is for that. This holds for a standby's updates too. |
+| The loads had the lowest rank for GETs and for memory, like the fills of new standbys that begin at the same moment. | 20 claims took 0.62 s; 0.37, which is their GETs | They have a lane of their own, with the rank of reads. The test covers the GETs, and not the memory. |
+
+**Not built:** to claim at once, and keep the owner's reads on the older manifest. That would also have to hold the new primary's floor below its durable offset, and the row cache knows only one version.
+
+**It was not the cause of the longest pause at full size.** A run at a scale of 0.035 on three cores had one miss, and a longest pause of 37 ms. These are single runs of
+`failover --scale 0.75 --cache-on-tmpfs --seconds 100` on a quiet 32-core machine, [built as elsewhere](where-the-time-goes.md):
+
+| | `2246e10b` | with the change |
+| --- | --- | --- |
+| GETs that reads waited for | 35 | 15 |
+| tasks that the freeze paused for 100 ms | 391 | 128 |
+| read p99, ms | 35 | 13 |
+| **the longest pause, ms** | **348** | **420** |
+
+The longest pause came in the second in which the claims after the kill ended, and **no read needed a GET in that second.** The nodes went from 9 cores to 14 or 16, for resent tails, their flushes and 0.5 to 1.1 GB/s of fills.
+The paused tasks waited about 60% of their time inside the node, while the machine was 20% idle. Pauses of 130 to 250 ms came back whenever fills ran. So something in that work holds up the serving threads. We have not found what.
+
+## A moved task
+
+We counted first, at a scale of 0.06, where three cores are half idle. There a move takes 0.37 s at the median and 0.64 at p99, and every task is on time again in the next second.
+
+| in the second of a move of all tasks | usual | three moves |
+| --- | --- | --- |
+| lookups on nodes | 22,000 | 54,000, 57,000, 51,000 |
+| disk reads | 18,000 to 26,000 | 33,000, 30,000, 40,000 |
+| flushes | 15 | 74, 73, 77 |
+| the nodes' CPU, s | 0.7 | 0.98, 0.91, 0.97 |
+
+So blindness and rule 1's flushes together cost the nodes about 0.4 s of their usual work, and it is over within the second. At full size, in two runs of `rebalance --cache-on-tmpfs --seconds 45`:
+
+| | |
+| --- | --- |
+| move p99 | **1.66 and 1.93 s** |
+| half, and 90%, of the tasks on time again | 1.2 and 1.7 s; 1.7 and 2.2 s |
+| the machine was idle, before the move too | 4 to 5% |
+| lookups in the two seconds of the move; in two usual seconds | 3.4 and 4.1 million; 1.1 |
+| disk reads, likewise | 1.5 and 1.7 million; 1.2 |
+| tasks that had their filter within the move's first second | 287 and 160 of 600 |
+
+The last tasks had late reads until 11 to 13 s. That is when the frozen workers wake, so these are probably their stale reads.
+
+| option | what it would save | built |
+| --- | --- | --- |
+| Load the filter during the open, on a hint from the primary. | A third of the blind lookups, but those are the cheap ones: the node answers them from its own filters, with no disk read. | no |
+| Hand the task its hot rows. | Nothing in all: a node whose files are on a disk keeps no rows, so each card costs the same disk read. It would only move that work into the open's wait. | no |
+| Warm the cache from the end of the log. | The profiles, but not a card's ten events. With a family those come from the same block. | no |
+| Answer the open before it is durable. | 0.3 s on idle cores. On full ones an earlier prototype made moves slower, and it breaks rule 1. | no |
+
+**What stands in the way is CPU.** A move stops all work for the 0.4 to 0.7 s of its opens, and a machine that is 95% busy must then make that up. Lookups also rise further than blindness explains, which is to about 2.3 million:
+the job drops a read that has stalled, in order to announce its backlog, and then asks again. The next steps are a way to prefetch beside a running read, and opens that share one write.

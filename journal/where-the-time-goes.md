@@ -1,0 +1,48 @@
+# Where the time goes on one machine
+
+**The question.** [The first table](full-rate.md) showed nodes that waited for their disks. [Families](families.md) then halved the disk reads, and [no read is done twice](no-read-twice.md).
+What did that do to the main number, and what is the bottleneck now?
+
+**The method.** A quiet virtual machine with 32 AMD EPYC cores and 128 GiB. Its disk is virtual too, with ext4: a direct read of 4 KB takes 63 µs, and it served at least 90,000 a second.
+Both sides were built by `scripts/build-optimized` with thin LTO and 16 codegen units, which takes half the time of the full profile. They took turns, with the same seeds.
+"The release" is `30b3ca48` with one more commit, which only adds the report's fields. No answer was wrong and no update lost in any run.
+
+## After families: `3931d6fc` against the release
+
+### On a disk
+
+`peak --scale 0.05 --warm-up 15 --seconds 20`, and the same with `zipf = 0.6`. The seeds were 48113, 70921 and 15377.
+
+| | payments a core-second | disk reads a payment | bytes written a payment | read p99, ms | cores: nodes; workers |
+| --- | --- | --- | --- | --- | --- |
+| the release | 19,506, 18,870, 15,115 | 1.67, 1.64, 1.56 | 763, 663, 957 | 7.5, 7.3, 8.9 | 0.87, 0.87, 1.11; 0.43, 0.46, 0.56 |
+| with a family | 19,407, 20,717, 17,549 | 0.83, 0.93, 0.76 | 1,246, 777, 1,037 | 6.3, 6.0, 6.5 | 0.84, 0.77, 0.89; 0.46, 0.45, 0.55 |
+| `--no-family` | 21,101, 19,050, 16,798 | 1.56, 1.52, 1.60 | 777, 816, 827 | 6.4, 6.7, 7.8 | 0.81, 0.89, 0.99; 0.39, 0.44, 0.51 |
+| Zipf 0.6: the release | 12,339, 8,650, 11,034 | 3.7, 7.6, 3.8 | 927, 1,300, 940 | **9,600, 18,000, 16,000** | 1.36, 1.29, 1.45; 0.50, 0.22, 0.54 |
+| with a family | 14,257, 14,901, 13,128 | 2.1, 2.0, 1.9 | 1,260, 1,347, 1,285 | **21, 19, 34** | 1.26, 1.20, 1.34; 0.52, 0.50, 0.58 |
+| `--no-family` | 9,720, 10,823, 8,214 | 3.5, 3.7, 3.4 | 1,245, 1,215, 1,346 | **290, 610, 1,100** | 2.0, 1.8, 2.5; 0.60, 0.53, 0.61 |
+
+- **The main number rose by 0, 10 and 16%,** which is within the release's own range. The target was 50%. With Zipf 0.6 it rose by 16, 72 and 19%, against a target of 100.
+- **We had guessed that disk reads were half of a node's CPU.** Halving them saved the nodes between nothing and 13%, and the workers paid for the tags. The rest comes with each message and wake-up.
+- **The gain is in what one disk can carry.** With Zipf 0.6 the release committed only 91, 52 and 87% of its input. With a family the job keeps up, and without one it just does, on more CPU.
+- Twenty seconds hold few large compactions, so the bytes written vary by half from run to run.
+
+**RocksDB** was in another build, without the profile-guided step, which both sides of that comparison share.
+
+| RocksDB's layout | Tidemark | RocksDB | ratio |
+| --- | --- | --- | --- |
+| a column family for each store | 14,470, 15,058, 17,943 | 9,764, 9,319, 9,990 | 1.48, 1.62, 1.80 |
+| a card's profile just before its events; one run, at `2246e10b`, on another such machine | 15,136 | 11,262 | **1.34** |
+
+So the family's layout helps RocksDB about as much as it helps us, and it is now that peer's default. The target of 2 is missed.
+
+### The full peak
+
+`peak --cache-on-tmpfs --seconds 50`, with the seeds 82759, 36061 and 59443. The host took 2% of the CPU in the first run of each side.
+
+| | payments a core-second | µs a payment: nodes; workers | read p99, ms | in the worst 5 s | PUTs a second |
+| --- | --- | --- | --- | --- | --- |
+| the release | 19,976, 22,218, 21,677 | 27.5, 24.5, 24.9; 22.6, 20.6, 21.2 | **492,** 9.2, 8.8 | **13,566, 10.9, 11.0** | 1,141, 1,440, 1,464 |
+| `3931d6fc` | 22,000 in each | 22.1, 21.7, 21.7; 23.3, 23.6, 23.7 | **12.9,** 7.4, 7.6 | **over 10,** and twice under | 808 in the second |
+
+What the nodes gained, the workers lost. They are now the larger half, at four times their limit. The machine was 12% idle, and a slow round trip spent over 90% of its time in transit, which here means waiting for a core.
