@@ -43,6 +43,12 @@ public final class Prefetcher<K> {
   /** The states are chosen anew after this many records. */
   private static final int RECORDS_PER_CHOICE = 128;
 
+  /**
+   * It rests after this many choices without a read that needed a node. One such read costs about
+   * as much as looking ahead for all those records.
+   */
+  private static final int QUIET_CHOICES = 8;
+
   private final List<UpcomingRecords<K>> inputs;
   private final Store store;
   private final TypeSerializer<K> keys;
@@ -54,8 +60,8 @@ public final class Prefetcher<K> {
 
   private List<PrefetchedState<?>> wanted = List.of();
 
-  /** Recent reads have needed a node. */
-  private boolean isAwake;
+  /** It looks ahead for so many more choices, unless a read needs a node meanwhile. */
+  private int choicesUntilRest;
 
   /** Their namespaces cannot be foretold, so it fetches all rows of each key. */
   private boolean takesWholeKeys;
@@ -85,7 +91,7 @@ public final class Prefetcher<K> {
 
   /** Whether recent reads have needed a node, be it only the last. */
   public synchronized boolean isNeeded() {
-    return isAwake || needsNode();
+    return isAwake() || needsNode();
   }
 
   /** Call it with the next elements of a queue of timers, shortly before they fire. */
@@ -114,7 +120,7 @@ public final class Prefetcher<K> {
 
   /** Gives the bytes of the record that is being processed, and its input, if it knows them. */
   synchronized void withCurrentRecord(ObjIntConsumer<byte[]> action) {
-    if (isAwake && DelegateThread.principal() == taskThread) {
+    if (isAwake() && DelegateThread.principal() == taskThread) {
       for (var input : inputs) {
         var record = input.current();
         if (record != null) {
@@ -135,7 +141,7 @@ public final class Prefetcher<K> {
     if (++records == RECORDS_PER_CHOICE) {
       choose();
     }
-    if (!isAwake || !keyGroups.contains(current.keyGroup())) {
+    if (!isAwake() || !keyGroups.contains(current.keyGroup())) {
       return false;
     }
     boolean hasLookedAhead = false;
@@ -190,19 +196,23 @@ public final class Prefetcher<K> {
    */
   private void choose() {
     if (states.values().stream().anyMatch(PrefetchedState::wasRead) || needsNode()) {
-      isAwake = needsNode();
+      choicesUntilRest = needsNode() ? QUIET_CHOICES : Math.max(0, choicesUntilRest - 1);
       fetches = fetches();
       states.values().forEach(it -> it.choose(records / RECORDS_PER_READ));
     } else {
       states.values().forEach(PrefetchedState::keepOnlyTheDefaultNamespace);
     }
     takesWholeKeys =
-        isAwake && states.values().stream().anyMatch(PrefetchedState::hasOwnNamespaces);
+        isAwake() && states.values().stream().anyMatch(PrefetchedState::hasOwnNamespaces);
     wanted =
         takesWholeKeys
             ? List.of()
             : states.values().stream().filter(it -> it.hintsPerKey() > 0).toList();
     records = 0;
+  }
+
+  private boolean isAwake() {
+    return choicesUntilRest > 0;
   }
 
   private boolean needsNode() {
