@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class OpenWithoutLog {
   private static final int FIRST_FORMAT = 2;
+  private static final int FIRST_FORMAT_OF_FAMILIES = 4;
 
   /** Stream time may be ahead of the clock by one part in this many of the retention. */
   private static final long RETENTION_PART = 10;
@@ -68,11 +69,14 @@ final class OpenWithoutLog {
   }
 
   private CompletableFuture<Description> openAfter(Description present) {
-    // A node of format 1 may not know the request's fields, and would open the partition as it is.
-    if (present.getFormat() < FIRST_FORMAT) {
+    // An older node may not know the request's fields, and would open the partition without them.
+    boolean isFamily = open.getSettings().hasFamily();
+    int neededFormat = isFamily ? FIRST_FORMAT_OF_FAMILIES : FIRST_FORMAT;
+    if (present.getFormat() < neededFormat) {
       throw new Failure(
           Failure.Kind.INVALID,
-          "a store without a log needs format 2: upgrade all nodes, then run `tidemark raise-format`");
+          "%s needs format %d: upgrade all nodes, then run `tidemark raise-format`"
+              .formatted(isFamily ? "a family" : "a store without a log", neededFormat));
     }
     return send(Request.newBuilder().setOpen(open.setAfterEpoch(present.getEpoch())));
   }

@@ -3,14 +3,20 @@ package dev.tidemark.client;
 import static dev.tidemark.client.TestOwner.bytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -55,6 +61,38 @@ class FamilyTest {
       }
     }
     assertTrue(found > 10_000, "too few reads found anything");
+  }
+
+  /** It would make a plain store, whose snapshots no later node could open as a family. */
+  @Test
+  void aNodeThatKnowsNoFamiliesIsNotAskedToOpenOne() throws Exception {
+    try (var node = new ScriptedNode()) {
+      var asked = new CopyOnWriteArrayList<Wire.Request.BodyCase>();
+      var usual = node.handler;
+      node.handler =
+          request -> {
+            asked.add(request.getBodyCase());
+            var description = Wire.Description.newBuilder().setFormat(3);
+            return request.hasDescribe()
+                ? CompletableFuture.completedFuture(
+                    Wire.Reply.newBuilder().setDescription(description))
+                : usual.apply(request);
+          };
+      var config =
+          new ClientConfig(
+              List.of(node.address),
+              1 << 20,
+              Duration.ofMillis(10),
+              DevCluster.LIMIT,
+              Credentials.NONE);
+      try (var client = new Client(config)) {
+        var id = Wire.Partition.newBuilder().setJob("job").setStore("s").build();
+        var opening = client.openWithoutLog(id, SETTINGS, Snapshots.EMPTY, new PartitionCounters());
+        var thrown = assertThrows(CompletionException.class, opening::join);
+        assertTrue(thrown.getMessage().contains("a family needs format 4"), thrown::getMessage);
+        assertFalse(asked.contains(Wire.Request.BodyCase.OPEN));
+      }
+    }
   }
 
   /** With its tag. */
