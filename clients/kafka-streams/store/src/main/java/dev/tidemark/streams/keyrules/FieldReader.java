@@ -139,6 +139,41 @@ interface FieldReader {
     }
   }
 
+  /** The number of the span of {@code width} that a time is in, as in windows made by hand. */
+  record Bucket(Notation from, long width, Notation to) implements FieldReader {
+    @Override
+    public byte[] read(byte[] bytes, int at) {
+      Long time = from.parse(bytes, at);
+      return time == null ? null : to.write(time / width);
+    }
+
+    /**
+     * Those that turn the time in {@code bytes} into the number in {@code key}. Many widths may
+     * give one number, so only whole seconds of a time in milliseconds are tried.
+     */
+    static List<FieldReader> between(byte[] bytes, int at, byte[] key, int keyAt) {
+      var readers = new ArrayList<FieldReader>(0);
+      for (var from : List.of(Notation.DECIMAL, Notation.LONG)) {
+        Long time = from.parse(bytes, at);
+        if (time == null
+            || time / 1000 < Deadline.EARLIEST
+            || time / 1000 > 4 * Deadline.EARLIEST) {
+          continue;
+        }
+        for (var to : List.of(Notation.DECIMAL, Notation.LONG, Notation.INT)) {
+          Long number = to.parse(key, keyAt);
+          // Below this, which is that of a day, nearly any number would pass for one.
+          long width = number == null || number < 10_000 ? 0 : time / number;
+          width -= width % (width > 3_600_000 ? 60_000 : 1000);
+          if (width > 0 && time / width == number) {
+            readers.add(new Bucket(from, width, to));
+          }
+        }
+      }
+      return readers;
+    }
+  }
+
   /** Behind its length, as a foreign-key join and a key in Avro or protobuf have it. */
   record WithLength(FieldReader inner, Notation notation) implements FieldReader {
     @Override

@@ -220,6 +220,9 @@ final class RuleSearch {
       for (var reader : FieldReader.Deadline.between(bytes, from, key, at)) {
         offer(path, start, reader);
       }
+      for (var reader : FieldReader.Bucket.between(bytes, from, key, at)) {
+        offer(path, start, reader);
+      }
     }
     var explained = Arrays.stream(path.explained).map(length -> length + 1).toArray();
     for (int example = 0; example < examples.size(); example++) {
@@ -264,7 +267,10 @@ final class RuleSearch {
       last = field;
     }
     // Records that were polled together often have the same time.
-    if (varies || (start.part == Own.TIMESTAMP && last.length >= Long.BYTES)) {
+    boolean isOfTime =
+        reader instanceof FieldReader.Bucket
+            || (start.part == Own.TIMESTAMP && last.length >= Long.BYTES);
+    if (varies || isOfTime) {
       budget.spend(PATH_STEPS);
       var piece = new Field(start.part, start.locator, reader);
       int cost = reader instanceof FieldReader.Deadline ? DEADLINE_COST : FIELD_COST;

@@ -1,6 +1,7 @@
 package dev.tidemark.streams.stores;
 
 import static dev.tidemark.streams.stores.Constants.BUFFERED_RECORD_BYTES;
+import static dev.tidemark.streams.stores.Constants.BUFFER_BURST_BYTES;
 import static dev.tidemark.streams.stores.Constants.MAX_BUFFER_PAGE_RECORDS;
 import static dev.tidemark.streams.stores.Constants.MIN_BUFFER_PAGE_RECORDS;
 
@@ -73,6 +74,9 @@ final class BufferedRecords {
 
   /** Each row whose entry is below this has a slot. */
   private byte[] loadedUntil;
+
+  /** Of the last page since a commit. */
+  private long pageBytes;
 
   /** The size of the records in {@link #ordered}. */
   private long keptBytes;
@@ -204,7 +208,9 @@ final class BufferedRecords {
   private void loadPage() {
     resolve();
     long recordBytes = BUFFERED_RECORD_BYTES + index.sizeBytes() / Math.max(1, index.records());
-    long fitting = Math.min(rows.memoryBytes() / recordBytes, MAX_BUFFER_PAGE_RECORDS);
+    // Windows close in bursts, and their records leave as fast as they come.
+    pageBytes = Math.max(rows.memoryBytes(), Math.min(2 * pageBytes, BUFFER_BURST_BYTES));
+    long fitting = Math.min(pageBytes / recordBytes, MAX_BUFFER_PAGE_RECORDS);
     int limit = (int) Math.max(MIN_BUFFER_PAGE_RECORDS, fitting);
     var entries = rows.entries(loadedUntil, limit);
     var keys = entries.stream().map(entry -> Bytes.wrap(BufferEntries.key(entry))).toList();
@@ -223,6 +229,7 @@ final class BufferedRecords {
 
   /** Logs what has changed, and then forgets the last records if they take too much memory. */
   void flush() {
+    pageBytes = 0;
     resolve();
     for (; !dirty.isEmpty(); dirty.remove()) {
       write(dirty.peek());

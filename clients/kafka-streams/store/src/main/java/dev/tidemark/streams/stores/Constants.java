@@ -73,5 +73,8 @@ final class Constants {
 
   static final int MAX_BUFFER_PAGE_RECORDS = 4096;
 
+  /** Between two commits each such page is twice the last, up to this size. */
+  static final long BUFFER_BURST_BYTES = 4 << 20;
+
   private Constants() {}
 }

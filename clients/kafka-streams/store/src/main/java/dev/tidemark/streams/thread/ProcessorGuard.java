@@ -228,7 +228,9 @@ final class ProcessorGuard<K, V, L, W>
       }
     }
     if (store != null) {
-      thread.emit(listener -> listener.processing(store));
+      for (var listener : thread.perRecord().processing) {
+        listener.processing(store);
+      }
     }
     return !takesNoRecords;
   }

@@ -142,7 +142,7 @@ public final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte
     }
     var feeder = store == null ? null : store.openFeeder();
     threadContext.isInTransaction = threadContext.worker.settings.transactional();
-    for (var listener : threadContext.listeners) {
+    for (var listener : threadContext.perRecord().sending) {
       callback = listener.sending(record, feeder == null ? null : store, callback);
     }
     if (feeder == null) {
@@ -153,7 +153,7 @@ public final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte
   }
 
   private static boolean isStopped(ThreadContext threadContext) {
-    for (var listener : threadContext.listeners) {
+    for (var listener : threadContext.perRecord().stopsProducer) {
       if (listener.stopsProducer()) {
         return true;
       }

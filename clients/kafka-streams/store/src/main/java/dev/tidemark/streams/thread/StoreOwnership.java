@@ -472,7 +472,7 @@ public final class StoreOwnership {
     try {
       var partition = feeder().partition;
       if (threadContext.isCurrent()) {
-        for (var listener : threadContext.listeners) {
+        for (var listener : threadContext.perRecord().writing) {
           listener.writing(this, partition);
         }
       }

@@ -56,6 +56,9 @@ public final class ThreadContext {
 
   private volatile Thread thread;
 
+  /** Null until the first record. */
+  private RecordListeners perRecord;
+
   public ThreadContext(WorkerContext worker) {
     this.worker = worker;
     deadline = new PollDeadline(worker.settings);
@@ -104,6 +107,14 @@ public final class ThreadContext {
   /** Tells each listener. */
   void emit(java.util.function.Consumer<ThreadListener> event) {
     listeners.forEach(event);
+  }
+
+  /** For the stream thread. */
+  RecordListeners perRecord() {
+    if (perRecord == null) {
+      perRecord = new RecordListeners(listeners);
+    }
+    return perRecord;
   }
 
   public <T extends ThreadListener> T listener(Class<T> type) {

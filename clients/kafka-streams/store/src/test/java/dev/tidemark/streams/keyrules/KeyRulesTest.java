@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,6 +19,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Keys are learned from few misses, by few rules. Bytes are written as Latin-1 text. */
 class KeyRulesTest {
@@ -196,6 +199,30 @@ class KeyRulesTest {
           var key = word(3, 9);
           var json = "{\"a\":\"%s\",\"at\":%d}".formatted(word(0, 9), time);
           return new Event(key, json, 0, "", fixed(time + 86_400_000, 8) + key);
+        });
+  }
+
+  /** Time passes through many buckets, but the first misses are all in one. */
+  @ParameterizedTest
+  @ValueSource(longs = {5000, 900_000, 3_600_000, 86_400_000})
+  void aKeyMayHaveTheNumberOfItsTimesBucket(long widthMs) {
+    var clock = new AtomicLong(1_700_000_000_000L / widthMs * widthMs);
+    assertLearned(
+        false,
+        1,
+        () -> {
+          long time = clock.addAndGet(widthMs / 100);
+          var key = word(3, 9);
+          return new Event(key, word(0, 20), time, "", key + "@" + time / widthMs);
+        });
+    assertLearned(
+        false,
+        1,
+        () -> {
+          long time = clock.addAndGet(widthMs / 100);
+          var key = word(3, 9);
+          var json = "{\"a\":\"%s\",\"at\":%d}".formatted(word(0, 9), time);
+          return new Event(key, json, 0, "", fixed(time / widthMs, 8) + key);
         });
   }
 

@@ -1,0 +1,57 @@
+# How does the buffer of `suppress()` move with its task?
+
+**The problem.** Streams keeps that buffer on the heap, and takes no supplier for it. Each move of the fraud pipeline replayed half a million records, and more as the log grew. Such a job could not be cloned either.
+
+**The decision.** The buffer is a fourth kind of store. Its changelog keeps Streams' format, and its rows are those records. An index by time and the totals go into the same segments. The builder is replaced in the topology, before any task is built.
+
+## Options
+
+Only the bold ones were built, so none of the others has a number.
+
+| the question | option | against it |
+| --- | --- | --- |
+| What is a row's key? | Time and key | A delete in the changelog has no time, so no tool could replay it. |
+| | The key. A new owner scans, and sorts on the heap | A move grows with the buffer. It is what an open does after an import. |
+| | **The key, with an index and a summary beside it** | A replay must read each key's old row. It does so once for each batch. |
+| How is the index rebuilt, with three rows for each offset? | Log every row again | It doubles the changelog, in one transaction. |
+| | **Entries wait in memory for room, and the summary is written once none waits** | A task that is idle after an import scans at each open. |
+| When is a key's old row read? | At each put, as Streams does | Keys are windows, and come out of a record cache in bursts. No rule of prefetch gives them. |
+| | **When the answer matters, for all puts at once** | Counts are upper bounds until then, so the buffer must know the processor's limits. |
+| Who calls the serdes? | We do | 4.2, 4.3 and 4.4 each pass other headers. |
+| | Streams' buffer, with its two maps replaced by views of the rows | It would read at each put. |
+| | **Streams' buffer, holding one record at a time** | Seven more private members. |
+
+An unresolved put cannot hide an earlier record: all rows below a known place are in memory, so its old row, if it has one, is later. It is resolved when it comes first, at a commit, or when the upper bound passes a limit.
+
+## Where it differs from the heap
+
+- **Stream time survives a restart,** in the input offsets' metadata. Streams' processor forgets it, so its output depends on when it was restarted. It counts only up to the clock, so that a restart still cures one record from the future.
+  A windowed aggregation before the buffer still forgets its own, as on RocksDB.
+- **A key that is emitted and buffered again within one commit gets a delete first.** Streams logs only the new record, and its restore then keeps the old time.
+- **Records from before Kafka 2.6 are refused.** Their format is in a header, which no row has.
+
+**A bug of the first version.** It emitted a record and then removed it, as 3.9 to 4.4 do. A lookup behind the buffer can flush a record cache before it, and so enter it again (KAFKA-16355).
+Streams dies of that. Ours committed 10 of 12,301 results twice. A record now leaves first, and is put back if its emission throws.
+
+## Measured
+
+`scripts/kafka-example pipeline --events stop,stop,stop`, on three cores that also ran the broker, two nodes 1 ms away and object storage with 20 to 200 ms. Six tasks with 24 stores move.
+The time is from the assignment until every partition has been committed again. All outputs equalled those of RocksDB.
+
+| | seconds | records replayed |
+| --- | --- | --- |
+TABLE
+
+**A wrong guess: that the replay was most of a move.** With none left, a move still took 3.5 s. Since 4.3 Streams starts one task after another, and asks each store for its offset.
+We answered once the open was durable, which took 0.4 to 0.5 s for each task. No earlier benchmark had shown that, since they move one task.
+
+| option | against it |
+| --- | --- |
+| Answer at once, and wait in the restore consumer, as before 4.3 | The thread takes no input meanwhile, for as long as an outage lasts. |
+| Start the other tasks from within the first one's question | Streams has taken them out of its lists by then. |
+| **Answer the first question with a timeout, and clear Streams' backoff** | A line in the log for each task. A task with a local store on disk cannot have it: at the second try Streams would take its files for a crash's. |
+
+## Checked
+
+`SuppressTest` compares all results in order, with their timestamps and headers, against a job on RocksDB that never stops. It has both bounds, late records, moves, a crash, an import, a rebuild, clones and the way back, on 3.9, 4.2 and 4.4.
+`compare --on rocksdb,tidemark,rocksdb,tidemark` now has a `suppress()`: 103,591 numbered results were equal under 48 faults. Versions 4.0, 4.1 and 4.3 were only read.
