@@ -115,7 +115,7 @@ either what was chosen or a target that was missed.
 | [kafka-prefetch](kafka-prefetch.md) | How does a store know what a polled record will read? | It searches for a rule that explains its misses. For the rest, a job can opt in to a rehearsal. |
 | [kafka-tail](kafka-tail.md) | What limits a Streams job whose state is far larger than its memory? | The tail, so it is kept once: the overlay is an index into its packed records. |
 | [tails-in-a-file](tails-in-a-file.md) | Where does a Streams tail wait for object storage? | In a temporary file, once a node has applied it. That gains 1.4 to 2 times on slow storage. |
-| [lost-streams-instance](lost-streams-instance.md) | How long do a lost Streams instance's tasks stand still? | 13 to 23 s, with a session timeout of 10 s. Its open transaction is what is left. |
+| [lost-streams-instance](lost-streams-instance.md) | How long do a lost Streams instance's tasks stand still? | 12 to 14 s, with a session timeout of 10 s, and a new owner that aborts its transaction once that has timed out. |
 | [suppress](suppress.md) | How does the buffer of `suppress()` move with its task? | As a fourth kind of store, with an index by time and its totals. Puts do not wait for their old rows. |
 | [clones-in-flight](clones-in-flight.md) | How is a running job with repartition topics cloned? | A design, not built: internal inputs pause for two rounds, and the snapshot takes the records in flight. |
 | [short-spans](short-spans.md) | How does a processor's `fetchAll` of one minute avoid the whole store? | Through the index by time, once a scan has shown that it pays. |

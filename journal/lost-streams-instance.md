@@ -43,6 +43,15 @@ transactional ids, and a transaction that has written only output or offsets doe
 
 The rest is up to 3 s until the other instance's next heartbeat, the rebalance, and the restore of the two buffers of `suppress()`. These were not timed apart.
 
+## Later: the new owner ends that transaction
+
+It does not look in the changelog. After an open it lists the job's transactions that are over 2 s old, and fences each one's producer once the broker's own clock says that it has timed out.
+That also finds one which has written only output or offsets. A job's rights are on the prefix of its transactional ids anyway, since each has a random process id.
+To fence sooner would gain nothing, since the session takes as long, and could cost a live thread its transaction.
+
+With `linger.ms=0`, on three cores, and with [tasks that open together](suppress.md#measured), three kills took **12.2, 13.2 and 14.1 s**. Each had a transaction open, which the new owner aborted. It had ended after 10.9 to 12.3 s.
+That is three samples. But the broker's 10 s are out of the sum: in `OverdueTransactionsTest` the broker never looks.
+
 ## The offsets of an open
 
 With replicated changelogs, each open fetched the offsets of the whole group, and used its own. Those calls alone, on 2,000 tasks with three stores each, sent 1,249 MB in 5.5 to 12.7 s, and 1.1 MB in 1 s when they named their partition.

@@ -35,12 +35,17 @@ Streams dies of that. Ours committed 10 of 12,301 results twice. A record now le
 
 ## Measured
 
-`scripts/kafka-example pipeline --events stop,stop,stop`, on three cores that also ran the broker, two nodes 1 ms away and object storage with 20 to 200 ms. Six tasks with 24 stores move.
+`scripts/kafka-example pipeline --events stop,stop,stop`, on three cores that also ran the broker, two nodes 1 ms away and object storage with 20 to 200 ms. Six tasks with 24 stores move, and in the move whose log was read none replayed a record.
 The time is from the assignment until every partition has been committed again. All outputs equalled those of RocksDB.
 
-| | seconds | records replayed |
-| --- | --- | --- |
-TABLE
+| | seconds |
+| --- | --- |
+| the buffer in Tidemark | 3.5, 4.0, 3.6 |
+| and tasks that open together, with `linger.ms=0` | **1.1, 1.5, 1.4** |
+| both, with `--cards 300000 --backlog 400000 --spacing-ms 2` | **1.3, 1.5, 1.2** |
+
+The last has four times the payments, and by a count of its input 7.6 times the open hopping windows: 194,000 for 25,000. Ten times the whole job did not fit the disk.
+Its comparison ran out of heap, and was repeated on the broker's files. From the signal, the stops of the last two rows took 2.5 to 4.3 s: the other instance hears of them at its next heartbeat.
 
 **A wrong guess: that the replay was most of a move.** With none left, a move still took 3.5 s. Since 4.3 Streams starts one task after another, and asks each store for its offset.
 We answered once the open was durable, which took 0.4 to 0.5 s for each task. No earlier benchmark had shown that, since they move one task.
