@@ -13,7 +13,7 @@ use tidemark_protocol::{PartitionId, TaskId};
 use tidemark_storage::{Error as StorageError, Storage};
 
 use crate::constants::{BACKOFF, HURRIED_INTERVAL, MIRROR_KEPT, READ_TIMEOUT, WINDOWS_KEPT};
-use crate::entry::{Entries, Entry, FileId};
+use crate::entry::{Entries, Entry};
 use crate::error::Error;
 use crate::folder::authors;
 use crate::ledger::{Ledger, Report};
@@ -199,14 +199,14 @@ impl Bundles {
         }
     }
 
-    /// Where a file was when this node last heard of it. It takes no request.
-    pub fn piece_at_hand(&self, partition: &PartitionId, file: FileId) -> Option<Arc<Piece>> {
+    /// The partition's last commit that this node has made, or has read within a minute. It takes no request.
+    pub fn at_hand(&self, partition: &PartitionId) -> Option<Arc<Entry>> {
         let own = self.writer().ok().and_then(|writer| writer.ledger.lock().entry(partition));
-        own.flatten().and_then(|entry| entry.piece(file).cloned()).or_else(|| {
+        own.flatten().or_else(|| {
             let mirrors = self.0.mirrors.at_hand();
             let slot =
                 slot_of(&partition.task, mirrors.iter().map(|it| it.slot_count).max()? as usize)?;
-            last_holder(&mirrors, slot)?.1.entries(slot).ok()?.get(partition)?.piece(file).cloned()
+            last_holder(&mirrors, slot)?.1.entries(slot).ok()?.get(partition).cloned()
         })
     }
 

@@ -80,11 +80,9 @@ pub async fn find_damaged_file(
     let mut ssts = BTreeSet::from_iter(ssts);
     let has_rows = |path: &String| paths.file_id(path).is_some_and(|id| ssts.contains(&id));
     let known = reported.into_iter().find(has_rows).or(corrupt_file);
-    if let Some(bundles) = &resources.bundles
-        && let Some(entry) = bundles.read(&paths.partition).await?.entry
-    {
-        ssts.retain(|&id| entry.piece(id.into()).is_none());
-    }
+    let bundles = resources.bundles.as_ref();
+    let entry = bundles.and_then(|it| it.at_hand(&paths.partition)).unwrap_or_default();
+    ssts.retain(|&id| entry.piece(id.into()).is_none());
     if known.is_some() || ssts.is_empty() {
         return Ok(known);
     }
@@ -93,7 +91,11 @@ pub async fn find_damaged_file(
     let visit = move |path: &str| _ = shared.1.file_id(path).map(|id| shared.0.lock().remove(&id));
     let walked = resources.storage.walk(&paths.folder, Arc::new(visit)).await;
     walked.map_err(|error| Error::Unavailable(error.to_string()))?;
-    let unlisted = std::mem::take(&mut *unlisted.lock());
+    let mut unlisted = std::mem::take(&mut *unlisted.lock());
+    if let Some(bundles) = bundles.filter(|_| !unlisted.is_empty()) {
+        let entry = bundles.read(&paths.partition).await?.entry.unwrap_or_default();
+        unlisted.retain(|&id| entry.piece(id.into()).is_none());
+    }
     if unlisted.is_empty() {
         return Ok(None);
     }

@@ -205,10 +205,16 @@ pub async fn find_garbage(
     resources: &Resources,
     paths: &Paths,
 ) -> Result<Garbage, Error> {
-    let listed = list_files(resources, paths).await?;
-    let Some(manifest) = store.read(resources, paths, Priority::Read).await? else {
-        return Ok(Garbage::default());
+    // A partition of pieces has no orphans, and its primary knows of the snapshots that have come since.
+    let at_hand = resources.bundles.as_ref().and_then(|it| it.at_hand(&paths.partition));
+    let (listed, manifest) = match at_hand.filter(|entry| !entry.has_objects) {
+        Some(entry) => (Vec::new(), Some(paths.parse_manifest(&entry.manifest)?)),
+        None => (
+            list_files(resources, paths).await?,
+            store.read(resources, paths, Priority::Read).await?,
+        ),
     };
+    let Some(manifest) = manifest else { return Ok(Garbage::default()) };
     let (live, snapshots) = (live_files(&manifest), manifest.kept.snapshots.list());
     Ok(Garbage {
         has_orphans: listed.iter().any(|id| !live.contains(id)),

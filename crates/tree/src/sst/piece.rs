@@ -36,8 +36,9 @@ impl Sst {
 
     /// Takes the handle that the node's bundles have. On the primary, that keeps the piece for as long as this is open.
     pub fn pin_piece(&self) {
-        let at_hand =
-            |it: &Bundles| it.piece_at_hand(&self.io.paths.partition, self.meta.id().into());
+        let at_hand = |it: &Bundles| {
+            it.at_hand(&self.io.paths.partition)?.piece(self.meta.id().into()).cloned()
+        };
         self.bundles().and_then(at_hand).into_iter().for_each(|piece| self.set_piece(piece));
     }
 
