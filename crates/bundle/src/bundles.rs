@@ -12,7 +12,7 @@ use tidemark_limits::SingleFlight;
 use tidemark_protocol::{PartitionId, TaskId};
 use tidemark_storage::{Error as StorageError, Storage};
 
-use crate::constants::{BACKOFF, HURRIED_INTERVAL, MIRROR_KEPT, READ_TIMEOUT, WINDOWS_KEPT};
+use crate::constants::{BACKOFF, MIRROR_KEPT, READ_TIMEOUT, WINDOWS_KEPT};
 use crate::entry::{Entries, Entry};
 use crate::error::Error;
 use crate::folder::authors;
@@ -159,8 +159,7 @@ impl Bundles {
 
     /// Has bundles follow each other faster for a moment, since a task waits for its flushes.
     pub fn hurry(&self) {
-        let until = self.0.env.now() + HURRIED_INTERVAL.1;
-        self.writer().into_iter().for_each(|writer| *writer.hurried_until.lock() = until);
+        self.writer().into_iter().for_each(|writer| writer.hurry());
     }
 
     /// Call it before a file of a claimed partition is uploaded as an object of its own. See [`Entry::has_objects`].
@@ -369,8 +368,8 @@ impl Slots {
 
 async fn expiry_loop(env: Env, mirrors: Weak<Mirrors>, windows: Weak<Windows>) {
     loop {
-        for _ in 0..MIRROR_KEPT.as_secs() / WINDOWS_KEPT.1.as_secs() {
-            env.sleep(WINDOWS_KEPT.1).await;
+        for _ in 0..MIRROR_KEPT.as_secs() / WINDOWS_KEPT.2.as_secs() {
+            env.sleep(WINDOWS_KEPT.2).await;
             windows.upgrade().inspect(|it| it.expire());
         }
         mirrors.upgrade().inspect(|it| it.forget_unused());

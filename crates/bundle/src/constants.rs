@@ -39,8 +39,8 @@ pub(crate) const HEDGE_AFTER: Duration = Duration::from_millis(700);
 pub(crate) const HEDGE_BYTES_PER_S: f64 = 8e6;
 /// This much of a bundle's end is read first. It mostly has the whole index.
 pub(crate) const FIRST_READ_BYTES: u64 = 256 << 10;
-/// The bundles of one member that are read at once.
-pub(crate) const READS_AT_ONCE: usize = 32;
+/// The bundles of one member that are read at once: about all that it writes between two bases.
+pub(crate) const READS_AT_ONCE: usize = 128;
 /// A listing that has taken longer may have missed both the newest bundles and those that they made needless.
 pub(crate) const LONGEST_LISTING: Duration = Duration::from_secs(10);
 /// How long a read of a slot waits for a takeover, for the placement, or for storage.
@@ -49,8 +49,8 @@ pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const MIRROR_KEPT: Duration = Duration::from_secs(30);
 /// Pieces that nobody waits for are read with their neighbours, in ranges of this size.
 pub(crate) const WINDOW_BYTES: u64 = 1 << 20;
-/// So many of those are kept, each for at most this long.
-pub(crate) const WINDOWS_KEPT: (usize, Duration) = (16, Duration::from_secs(3));
+/// So many of those are kept, with so many bytes, each for at most this long.
+pub(crate) const WINDOWS_KEPT: (usize, usize, Duration) = (256, 16 << 20, Duration::from_secs(5));
 
 // Deletion.
 
@@ -67,5 +67,7 @@ pub(crate) const DEAD_PIECE_KEPT: Duration = Duration::from_secs(3600);
 pub(crate) const MOST_KEPT_BUNDLES: usize = 512;
 /// The most that one bundle has of copied pieces.
 pub(crate) const COPIED_BYTES: u64 = 4 << 20;
+/// So many of them are read at once. They share few GETs.
+pub(crate) const COPIES_AT_ONCE: usize = 1024;
 /// A piece that could not be read is tried again after this long.
 pub(crate) const COPY_RETRY: Duration = Duration::from_secs(20);

@@ -29,6 +29,13 @@ struct Window {
     fetch: Fetch,
 }
 
+impl Window {
+    /// 0 until it has come.
+    fn size_bytes(&self) -> usize {
+        self.fetch.peek().into_iter().flatten().map(Bytes::len).sum()
+    }
+}
+
 impl Windows {
     pub fn new(env: Env, storage: Storage) -> Self {
         Self { env, storage, kept: Mutex::default() }
@@ -54,7 +61,7 @@ impl Windows {
     pub fn expire(&self) {
         let now = self.env.now();
         let has_failed = |it: &Window| it.fetch.peek().is_some_and(Result::is_err);
-        self.kept.lock().retain(|it| now - it.began < WINDOWS_KEPT.1 && !has_failed(it));
+        self.kept.lock().retain(|it| now - it.began < WINDOWS_KEPT.2 && !has_failed(it));
     }
 
     fn fetch(&self, path: &str, start: u64) -> Fetch {
@@ -68,8 +75,10 @@ impl Windows {
             storage.get_range(&object, start..start + WINDOW_BYTES, || async { true }).await
         };
         let fetch = self.env.spawn_on(Pool::Storage, get).shared();
-        if kept.len() == WINDOWS_KEPT.0 {
-            kept.pop_front();
+        let mut kept_bytes: usize = kept.iter().map(Window::size_bytes).sum();
+        while kept.len() >= WINDOWS_KEPT.0 || kept_bytes > WINDOWS_KEPT.1 {
+            kept_bytes = kept_bytes
+                .saturating_sub(kept.pop_front().map_or(kept_bytes, |it| it.size_bytes()));
         }
         kept.push_back(Window {
             path: path.into(),

@@ -14,8 +14,8 @@ use tidemark_storage::Storage;
 use tokio::sync::Notify;
 
 use crate::constants::{
-    BACKOFF, COMMIT_BURST, COMMIT_INTERVAL, COPY_RETRY, GATHERING, HURRIED_INTERVAL,
-    LATE_PUT_LISTINGS, READS_AT_ONCE, SEAL_CHECK_INTERVAL, TIDY_INTERVAL,
+    BACKOFF, COMMIT_BURST, COMMIT_INTERVAL, COPIES_AT_ONCE, COPY_RETRY, GATHERING,
+    HURRIED_INTERVAL, LATE_PUT_LISTINGS, SEAL_CHECK_INTERVAL, TIDY_INTERVAL,
 };
 use crate::entry::{Entry, FileId};
 use crate::error::Error;
@@ -34,7 +34,7 @@ pub(crate) struct Writer {
     storage: Storage,
     pub author: Author,
     pub ledger: Mutex<Ledger>,
-    pub hurried_until: Mutex<Instant>,
+    hurried_until: Mutex<Instant>,
     /// The next bundle may be due sooner.
     pub wanted: Notify,
     /// There may be a slot to load.
@@ -114,6 +114,10 @@ impl Writer {
         self.ledger.lock().follow(roster);
         self.assigned.notify_one();
         self.progress.notify_waiters();
+    }
+
+    pub fn hurry(&self) {
+        *self.hurried_until.lock() = self.env.now() + HURRIED_INTERVAL.1;
     }
 
     pub fn stop(&self) {
@@ -249,6 +253,8 @@ impl Writer {
                 Err(_) => {}
             }
         }
+        // Their tasks wait for the claims of the slots, and then of the partitions.
+        self.hurry();
         self.wanted.notify_one();
         self.loaded.notify_one();
         self.progress.notify_waiters();
@@ -281,8 +287,7 @@ impl Writer {
         let read = |it: Move| async move {
             (it.piece.read(&self.storage, |path, range| windows.get(path, range)).await, it)
         };
-        let read: Vec<_> =
-            stream::iter(moves).map(read).buffered(READS_AT_ONCE * 32).collect().await;
+        let read: Vec<_> = stream::iter(moves).map(read).buffered(COPIES_AT_ONCE).collect().await;
         let (mut unread, mut number) = (BTreeSet::new(), None);
         for (bytes, it) in read {
             match bytes {
