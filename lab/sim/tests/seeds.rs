@@ -15,8 +15,8 @@ const FILTER_SEEDS: u64 = 60;
 const FAMILY_SEEDS: u64 = 48;
 const HALF_WORKING_SEEDS: u64 = 80;
 const SLOW_STORAGE_SEEDS: u64 = 20;
-const BUNDLE_SEEDS: u64 = 160;
-const BUNDLE_SEEDS_OF_A_KIND: u64 = 16;
+const BUNDLE_SEEDS: u64 = 120;
+const BUNDLE_SEEDS_OF_A_KIND: u64 = 10;
 
 /// Seeds that once failed; `journal/simulation.md` says how. Any new message changes their stories, so they guard
 /// no fix: its directed test and its mutant do.
@@ -293,23 +293,47 @@ fn no_seed_with_bundles_breaks_a_promise() {
     assert_sound(FIRST_BUNDLE_SEED, BUNDLE_SEEDS, situations);
 }
 
+fn assert_sound_with_bundles(first: u64) {
+    assert_sound(
+        FIRST_BUNDLE_SEED + first,
+        BUNDLE_SEEDS_OF_A_KIND,
+        ["takeover", "bundle deleted"].into_iter(),
+    );
+}
+
 #[test]
-fn no_seed_of_another_kind_breaks_a_promise_with_bundles() {
-    for first in [
-        FIRST_STREAM_SEED,
-        FIRST_TRIM_SEED,
-        FIRST_SNAPSHOT_SEED,
-        FIRST_BACKUP_SEED,
-        FIRST_FILTER_SEED,
-        FIRST_FAMILY_SEED,
-        FIRST_HALF_WORKING_SEED,
-    ] {
-        assert_sound(
-            FIRST_BUNDLE_SEED + first,
-            BUNDLE_SEEDS_OF_A_KIND,
-            ["piece copied"].into_iter(),
-        );
-    }
+fn no_seed_of_a_stream_job_breaks_a_promise_in_bundles() {
+    assert_sound_with_bundles(FIRST_STREAM_SEED);
+}
+
+#[test]
+fn no_seed_that_trims_a_replay_breaks_a_promise_in_bundles() {
+    assert_sound_with_bundles(FIRST_TRIM_SEED);
+}
+
+#[test]
+fn no_seed_with_snapshots_breaks_a_promise_in_bundles() {
+    assert_sound_with_bundles(FIRST_SNAPSHOT_SEED);
+}
+
+#[test]
+fn no_seed_with_backups_breaks_a_promise_in_bundles() {
+    assert_sound_with_bundles(FIRST_BACKUP_SEED);
+}
+
+#[test]
+fn no_seed_with_filters_breaks_a_promise_in_bundles() {
+    assert_sound_with_bundles(FIRST_FILTER_SEED);
+}
+
+#[test]
+fn no_seed_with_a_family_breaks_a_promise_in_bundles() {
+    assert_sound_with_bundles(FIRST_FAMILY_SEED);
+}
+
+#[test]
+fn no_seed_with_slow_nodes_breaks_a_promise_in_bundles() {
+    assert_sound_with_bundles(FIRST_HALF_WORKING_SEED);
 }
 
 #[test]

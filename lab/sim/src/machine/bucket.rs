@@ -133,8 +133,10 @@ impl BucketClient {
         request: impl FnOnce(&World, &str) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let (node, path) = (self.node.clone(), path.to_owned());
-        if tidemark_tree::partition_of(&path).is_some() || BundleId::of_path(&path).is_some() {
+        if tidemark_tree::partition_of(&path).is_some() {
             self.world.trace.count("partition request");
+        } else if BundleId::of_path(&path).is_some() {
+            self.world.trace.count("bundle request");
         }
         let (host, outages) = (node.host, &self.world.outages);
         let kind = match verb {

@@ -27,6 +27,8 @@ pub(crate) struct Facts {
     /// Every one that has ever landed.
     pub(crate) landed: BTreeMap<BundleId, Landed>,
     members: BTreeMap<Author, Member>,
+    /// The name of every one that has been written.
+    leases: BTreeSet<String>,
     /// The highest decided term of each slot, and whose it is.
     terms: BTreeMap<u32, (u64, Author)>,
     /// Each partition's slot, and its last decided entry.
@@ -63,6 +65,9 @@ impl BundleFacts {
 
 /// Checks an object that `node` has just written, and that it sent when its wall clock showed `sent_ms`.
 pub(crate) fn written(world: &World, node: &Process, sent_ms: u64, path: &str) {
+    if let Some(member) = path.strip_prefix("cluster/leases/") {
+        world.bundles.lock().leases.insert(member.to_owned());
+    }
     let Some(author) = Author::of_path(path) else { return };
     let mut facts = world.bundles.lock();
     let member = facts.members.entry(author);
@@ -266,7 +271,10 @@ pub(crate) fn any_garbage(world: &World) -> Option<String> {
     let with_pieces = facts.bundles_with_pieces();
     let is_garbage = |id: BundleId| {
         let member = &facts.members[&id.author];
-        member.is_sealed || id.number < member.base && !with_pieces.contains_key(&id)
+        // The empty bundle of a founder that has lost its race names no member, and stays until the next founder.
+        let has_left = member.is_sealed
+            && facts.leases.contains(&format!("{}-{:016x}", id.author.born, id.author.random));
+        has_left || id.number < member.base && !with_pieces.contains_key(&id)
     };
     let mut paths = world.objects.stored_paths().into_iter();
     paths.find(|path| BundleId::of_path(path).is_some_and(|(id, _)| is_garbage(id)))

@@ -100,7 +100,7 @@ pub(super) async fn falls_silent(world: &World) {
         let (before, second_deletes) = (requests(), world.trace.count_of("second delete"));
         world.sleep(SILENCE).await;
         if requests() == before {
-            return;
+            return bundles_fall_silent(world).await;
         }
         // A file whose PUT had no answer is deleted again minutes later. Silence must follow that too.
         tries -= u64::from(world.trace.count_of("second delete") == second_deletes);
@@ -144,4 +144,23 @@ mod tests {
         assert!(is_silent_enough(true));
         assert!(!is_silent_enough(false));
     }
+}
+
+/// Unused slots move in a few waves, minutes apart, and a member tidies up for a minute after each.
+async fn bundles_fall_silent(world: &World) {
+    let requests = || world.trace.count_of("bundle request");
+    if !world.plan.has_bundles() {
+        return;
+    }
+    for _ in 0..2 * CONVERGENCE_TIMEOUT.as_secs() / SILENCE.as_secs() {
+        let before = requests();
+        world.sleep(SILENCE).await;
+        if requests() == before {
+            return;
+        }
+    }
+    world.violate(
+        "idle members write bundles",
+        format!("still after {:?}", 2 * CONVERGENCE_TIMEOUT),
+    );
 }
