@@ -108,6 +108,25 @@ pub(super) async fn falls_silent(world: &World) {
     world.violate("idle partitions make requests", format!("still after {CONVERGENCE_TIMEOUT:?}"));
 }
 
+/// Unused slots move in a few waves, minutes apart, and a member tidies up for a minute after each.
+async fn bundles_fall_silent(world: &World) {
+    let requests = || world.trace.count_of("bundle request");
+    if !world.plan.has_bundles() {
+        return;
+    }
+    for _ in 0..2 * CONVERGENCE_TIMEOUT.as_secs() / SILENCE.as_secs() {
+        let before = requests();
+        world.sleep(SILENCE).await;
+        if requests() == before {
+            return;
+        }
+    }
+    world.violate(
+        "idle members write bundles",
+        format!("still after {:?}", 2 * CONVERGENCE_TIMEOUT),
+    );
+}
+
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
@@ -144,23 +163,4 @@ mod tests {
         assert!(is_silent_enough(true));
         assert!(!is_silent_enough(false));
     }
-}
-
-/// Unused slots move in a few waves, minutes apart, and a member tidies up for a minute after each.
-async fn bundles_fall_silent(world: &World) {
-    let requests = || world.trace.count_of("bundle request");
-    if !world.plan.has_bundles() {
-        return;
-    }
-    for _ in 0..2 * CONVERGENCE_TIMEOUT.as_secs() / SILENCE.as_secs() {
-        let before = requests();
-        world.sleep(SILENCE).await;
-        if requests() == before {
-            return;
-        }
-    }
-    world.violate(
-        "idle members write bundles",
-        format!("still after {:?}", 2 * CONVERGENCE_TIMEOUT),
-    );
 }
