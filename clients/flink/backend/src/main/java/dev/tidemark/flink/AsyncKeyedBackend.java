@@ -5,13 +5,10 @@ import dev.tidemark.flink.async.BatchExecutor;
 import dev.tidemark.flink.async.Overlap;
 import dev.tidemark.flink.async.RecordsInFlight;
 import dev.tidemark.flink.prefetch.Prefetcher;
-import dev.tidemark.flink.timers.TimerQueues;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.RunnableFuture;
-import java.util.function.Supplier;
 import org.apache.flink.api.common.ExecutionConfig;
 import org.apache.flink.api.common.state.v2.State;
 import org.apache.flink.api.common.state.v2.StateDescriptor;
@@ -113,23 +110,11 @@ final class AsyncKeyedBackend<K> implements AsyncKeyedStateBackend<K> {
     return subtask.timers(
         name,
         serializer,
-        new TimerQueues.Upcoming() {
-          @Override
-          public boolean isListening() {
-            return prefetcher.isNeeded();
-          }
-
-          @Override
-          public void accept(int keyGroup, Supplier<List<?>> timers) {
-            prefetcher.onTimers(keyGroup, serializer, timers);
-          }
-
-          /** Event-time timers need no wait, since their watermark has waited for all records. */
-          @Override
-          public void beforePeek(Supplier<? extends Keyed<?>> first) {
-            if (isProcessingTime && records != null) {
-              records.awaitRecordsOf(first);
-            }
+        prefetcher,
+        first -> {
+          // Event-time timers need no wait, since their watermark has waited for all records.
+          if (isProcessingTime && records != null) {
+            records.awaitRecordsOf(first);
           }
         });
   }

@@ -11,6 +11,7 @@ import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.Shards;
 import dev.tidemark.flink.config.TidemarkOptions;
+import dev.tidemark.flink.prefetch.Prefetcher;
 import dev.tidemark.flink.savepoint.CanonicalRestore;
 import dev.tidemark.flink.savepoint.CanonicalSavepoint;
 import dev.tidemark.flink.store.Shard;
@@ -178,10 +179,17 @@ final class SubtaskState<K> {
   }
 
   <T extends PriorityComparable<? super T> & Keyed<?>> KeyGroupedInternalPriorityQueue<T> timers(
-      String name, TypeSerializer<T> serializer, TimerQueues.Upcoming upcoming) {
+      String name,
+      TypeSerializer<T> serializer,
+      Prefetcher<K> prefetcher,
+      TimerQueues.BeforePeek beforePeek) {
     try {
       return TimerQueues.open(
-          catalog.registerQueue(name, serializer), keyGroups, maxParallelism, upcoming);
+          catalog.registerQueue(name, serializer),
+          keyGroups,
+          maxParallelism,
+          prefetcher,
+          beforePeek);
     } catch (StateMigrationException e) {
       throw new FlinkRuntimeException(e);
     }

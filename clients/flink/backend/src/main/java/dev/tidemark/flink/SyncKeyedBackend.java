@@ -9,12 +9,10 @@ import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.sync.SyncContext;
 import dev.tidemark.flink.sync.SyncState;
 import dev.tidemark.flink.table.Schema;
-import dev.tidemark.flink.timers.TimerQueues;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.RunnableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.flink.api.common.state.State;
@@ -95,20 +93,7 @@ final class SyncKeyedBackend<K> extends VersionedKeyedBackend<K> {
   @Override
   public <T extends HeapPriorityQueueElement & PriorityComparable<? super T> & Keyed<?>>
       KeyGroupedInternalPriorityQueue<T> create(String name, TypeSerializer<T> serializer) {
-    return subtask.timers(
-        name,
-        serializer,
-        new TimerQueues.Upcoming() {
-          @Override
-          public boolean isListening() {
-            return prefetcher.isNeeded();
-          }
-
-          @Override
-          public void accept(int keyGroup, Supplier<List<?>> timers) {
-            prefetcher.onTimers(keyGroup, serializer, timers);
-          }
-        });
+    return subtask.timers(name, serializer, prefetcher, first -> {});
   }
 
   @Override

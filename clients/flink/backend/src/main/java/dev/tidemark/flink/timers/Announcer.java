@@ -1,21 +1,25 @@
 package dev.tidemark.flink.timers;
 
+import dev.tidemark.flink.prefetch.Prefetcher;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
+import org.apache.flink.api.common.typeutils.TypeSerializer;
 
 /**
- * Tells of the next timers of a queue, so that their state comes in one round trip. It takes the
- * earliest of all key groups. So many of each group could outgrow the cache before they fire.
+ * Tells the prefetcher of the next timers of a queue, so that their state comes in one round trip.
+ * It takes the earliest of all key groups. So many of each group could outgrow the cache before
+ * they fire.
  */
 final class Announcer<T> {
   private static final int BATCH_TIMERS = 256;
 
   private final List<KeyGroupTimers<T>> groups = new ArrayList<>();
-  private final TimerQueues.Upcoming upcoming;
+  private final Prefetcher<?> prefetcher;
+  private final TypeSerializer<T> serializer;
 
   /** One key group's timers that have not been announced. */
   private final class Source {
@@ -42,8 +46,9 @@ final class Announcer<T> {
     }
   }
 
-  Announcer(TimerQueues.Upcoming upcoming) {
-    this.upcoming = upcoming;
+  Announcer(Prefetcher<?> prefetcher, TypeSerializer<T> serializer) {
+    this.prefetcher = prefetcher;
+    this.serializer = serializer;
   }
 
   void add(KeyGroupTimers<T> group) {
@@ -52,7 +57,7 @@ final class Announcer<T> {
 
   /** The first timer of {@code firing} is about to fire, and has not been announced. */
   void announce(KeyGroupTimers<T> firing) {
-    if (!upcoming.isListening()) {
+    if (!prefetcher.isNeeded()) {
       return;
     }
     var sources = groups.stream().map(Source::new).filter(Source::advance).toList();
@@ -67,8 +72,10 @@ final class Announcer<T> {
         earliest.add(source);
       }
     }
-    sources.stream()
-        .filter(it -> !it.taken.isEmpty())
-        .forEach(it -> it.group.announce(it.taken, upcoming));
+    for (var source : sources) {
+      if (!source.taken.isEmpty()) {
+        prefetcher.onTimers(source.group.keyGroup, serializer, source.group.announce(source.taken));
+      }
+    }
   }
 }

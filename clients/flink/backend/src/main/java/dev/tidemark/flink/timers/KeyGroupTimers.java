@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.runtime.state.InternalPriorityQueue;
 import org.apache.flink.runtime.state.heap.AbstractHeapPriorityQueueElement;
@@ -27,7 +28,7 @@ final class KeyGroupTimers<T> extends AbstractHeapPriorityQueueElement
 
   private final StateTable table;
   private final TypeSerializer<T> serializer;
-  private final int keyGroup;
+  final int keyGroup;
   private final int capacity;
   private final Announcer<T> announcer;
   private final CacheKey prefix;
@@ -113,9 +114,10 @@ final class KeyGroupTimers<T> extends AbstractHeapPriorityQueueElement
     return keys;
   }
 
-  void announce(List<byte[]> keys, TimerQueues.Upcoming upcoming) {
+  /** Counts these of the {@link #unannounced}, and returns what gives their timers. */
+  Supplier<List<?>> announce(List<byte[]> keys) {
     announced += keys.size();
-    upcoming.accept(keyGroup, () -> keys.stream().map(this::timer).toList());
+    return () -> keys.stream().map(this::timer).toList();
   }
 
   /** Returns whether the first timer may have changed, as {@link #remove} does. */

@@ -3,10 +3,10 @@ package dev.tidemark.flink.timers;
 import dev.tidemark.client.Range;
 import dev.tidemark.client.ReadBatch;
 import dev.tidemark.flink.cache.CacheKey;
+import dev.tidemark.flink.prefetch.Prefetcher;
 import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.table.Catalog;
 import java.util.HashMap;
-import java.util.List;
 import java.util.function.Supplier;
 import org.apache.flink.runtime.state.KeyGroupRange;
 import org.apache.flink.runtime.state.KeyGroupedInternalPriorityQueue;
@@ -22,15 +22,9 @@ public final class TimerQueues {
   /** Each key group keeps at least this many, and reads this many at the start. */
   private static final int MIN_HEAD_TIMERS = 128;
 
-  /** Is told of timers shortly before they fire. */
-  public interface Upcoming {
-    /** Whether it has any use for them now. */
-    boolean isListening();
-
-    void accept(int keyGroup, Supplier<List<?>> timers);
-
-    /** Flink is about to look at the first timer, perhaps to fire it. */
-    default void beforePeek(Supplier<? extends Keyed<?>> first) {}
+  /** Is told that Flink is about to look at the first timer, perhaps to fire it. */
+  public interface BeforePeek {
+    void accept(Supplier<? extends Keyed<?>> first);
   }
 
   private TimerQueues() {}
@@ -38,7 +32,11 @@ public final class TimerQueues {
   /** Reads the first timers of all key groups in one round trip. */
   public static <T extends PriorityComparable<? super T> & Keyed<?>>
       KeyGroupedInternalPriorityQueue<T> open(
-          Catalog.Queue<T> queue, KeyGroupRange keyGroups, int maxParallelism, Upcoming upcoming) {
+          Catalog.Queue<T> queue,
+          KeyGroupRange keyGroups,
+          int maxParallelism,
+          Prefetcher<?> prefetcher,
+          BeforePeek beforePeek) {
     var table = queue.table();
     // It has the backend's key serializer, which PyFlink uses on other threads.
     var own = new Catalog.Queue<>(table, queue.elements().duplicate());
@@ -52,7 +50,7 @@ public final class TimerQueues {
     }
     batch.send().join();
     int capacity = Math.max(MIN_HEAD_TIMERS, HEAD_TIMERS / keyGroups.getNumberOfKeyGroups());
-    var announcer = new Announcer<T>(upcoming);
+    var announcer = new Announcer<T>(prefetcher, queue.elements());
     return new KeyGroupPartitionedPriorityQueue<T, KeyGroupTimers<T>>(
         timer -> timer.getKey(),
         (left, right) -> left.comparePriorityTo(right),
@@ -63,7 +61,7 @@ public final class TimerQueues {
         maxParallelism) {
       @Override
       public T peek() {
-        upcoming.beforePeek(super::peek);
+        beforePeek.accept(super::peek);
         return super.peek();
       }
     };
