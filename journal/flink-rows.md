@@ -1,6 +1,7 @@
 # How do Flink's states become rows?
 
 **The problem.** Both state APIs must share one layout, which must convert to Flink's canonical one and back, and suit the caches and filters. `RowKeys` has it.
+This is the first layout. [The present one](flink-family.md) puts the state after the key, and has lists in chunks.
 
 - **A state's id is a hash of its name.** Subtasks register states lazily and in any order, and a scale-in joins their shards. Numbers would need a table for each shard. A collision, one in 4 billion for a pair, is refused.
 - **Only `00 01` and `00 02` are escaped.** Writing each `00` as `00 ff` nearly doubles a small `long`, and Flink needs no order among keys. A value's key is not closed, so that it is cached and filtered as a single key.
