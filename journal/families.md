@@ -40,14 +40,18 @@ A replay there with another order gave one member's rows to another, and no fami
 | Tags that are classes of TTL, for Flink | The caches and the files' bounds would need a second id, of the state. And there were only eight. |
 | A fixed array of members, so that `Settings` stays `Copy` | Any limit is one that a Flink operator may pass. The list is shared now, and has up to 1,024. |
 
-It costs three more bytes in each key, which lz4 mostly removes. Members lie in the order of their hashes, so a job cannot put a profile beside its newest event. That matters only where a prefix has several blocks in one run.
+It costs three more bytes in each key. We did not measure that by itself. Members lie in the order of their hashes, so a job cannot put a profile beside its newest event. That matters only where a prefix has several blocks in one run.
 
 - **An open joins its members with the stored ones.** So an older version of a job still runs, and what it leaves out keeps its rows and its retention.
+  A check found that a restore and a rebuild forgot such members, and then refused their records. Both join the members now.
 - **A replay refuses a record of no known member.** That finds a renamed member, another prefix, and a store that has become a family, on an empty cluster too.
 - **A family without a log may be open,** for Flink, which learns of its states one by one. A tag that nobody has declared never expires, so a declaration can only shorten, and nothing has to wait for it.
   It rides on every segment, which needs no request, retry or fence of its own.
 - **An open at a snapshot may change any retention.** Each member then has its own `expired_before`.
 - **A file lists its tags,** up to 16. It is dropped once those have expired, and the picker goes by the tags that the tree has. Otherwise an open family would never lose a whole file.
+
+The simulation's job without a log now has families, and changes their members' retentions. It catches mutants 24 and 25 within six seeds.
+Open families, and members that come and go, have the tree's model and directed tests, but are in neither the simulation nor chaos.
 
 ## What it gains
 
@@ -108,7 +112,7 @@ A member's scan costs what the family's does. And a member that is written once 
 ## What stands in the way
 
 A card that the worker lacks costs a block for each run that has it: about 1.6 under Zipf 0.99, and 1.7 under 0.6. A share of 0.3 would meet both targets by the model, for a tenth more writes than two stores make. We kept the writes.
-Past that are a smaller filter in the owner, which takes half of its cache here; row counts in the filters, for long histories; and writing back an answer that took several blocks.
+[Row counts](row-counts.md) came later, and that entry has the present figures. [Another](payment-cpu.md) has the CPU on a real disk.
 
 ## For Kafka Streams
 
