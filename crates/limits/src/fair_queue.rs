@@ -107,6 +107,11 @@ impl<K: Ord + Clone + Send + 'static> FairQueue<K> {
         (Ticket(front), ahead)
     }
 
+    /// What would wait before a claim of this `user` and `task`.
+    pub fn ahead(&self, user: &Option<K>, task: u32) -> Ahead {
+        self.shared.state.lock().ahead(user, task)
+    }
+
     /// The permits, if they are free and nobody waits but backlogs. That is cheap, and charges no user.
     pub fn try_enter(&self, permits: u64) -> Option<Front> {
         self.try_enter_as(Class::Upkeep, permits)

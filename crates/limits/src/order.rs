@@ -145,11 +145,10 @@ impl<K: Ord, W> Order<K, W> {
         self.is_contested |= self.users.keys().any(is_rival);
         self.arrivals += 1;
         let (arrival, permits) = (self.arrivals, permits.min(self.capacity));
-        let tasks = self.users.values().map(|user| user.waiting_tasks).sum();
+        let ahead = self.ahead(&user, task);
         let user = self.user(user);
-        let (user_bytes, own) = (user.waiting_bytes, user.task(task));
-        let (ahead, start) =
-            (Ahead { task_cost: own.waiting_cost, user_bytes, tasks }, own.charged);
+        let own = user.task(task);
+        let start = own.charged;
         (own.charged, own.waiting_cost) = (start + cost, own.waiting_cost + cost);
         own.waiters += 1;
         user.waiting_tasks += usize::from(own.waiters == 1);
@@ -157,6 +156,15 @@ impl<K: Ord, W> Order<K, W> {
         let waiter = Waiter { task, permits, cost, size_bytes, wake };
         user.waiters.insert((class, start, arrival), waiter);
         ahead
+    }
+
+    pub fn ahead(&self, user: &Option<K>, task: u32) -> Ahead {
+        let user = self.users.get(user);
+        Ahead {
+            task_cost: user.and_then(|it| it.tasks.get(&task)).map_or(0, |it| it.waiting_cost),
+            user_bytes: user.map_or(0, |it| it.waiting_bytes),
+            tasks: self.users.values().map(|user| user.waiting_tasks).sum(),
+        }
     }
 
     /// Gives the claim whose turn it is its permits, if they are free. Those that are `gone` are passed over.

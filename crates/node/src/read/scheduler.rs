@@ -4,23 +4,21 @@
 //! is part of the node's *backlog*: it waits for a slot, holding only its request, and then runs on threads that give
 //! way to light reads and to flushes. Jobs get equal shares of the slots, and so do the tasks of each.
 //!
-//! Streams are read all the while. One is stopped only by a read that joins a flood, and until that has its slot.
-//! So a flood waits in its caller, and a backlog holds up no light read that is behind it in the socket.
+//! Streams are read all the while, so a backlog holds up no light read that is behind it in the socket. Only those
+//! of [floods](super::floods) are stopped.
 
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
-use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures::task::AtomicWaker;
+use parking_lot::Mutex;
 use tidemark_env::{Class, CpuAccount, Env, run_turn};
-use tidemark_limits::{Claim, FairQueue, Front, Ticket};
+use tidemark_limits::{Ahead, Claim, FairQueue, Front, Ticket};
 use tidemark_rpc::TURN;
 
-use super::ReadRequest;
+use super::floods::StoppedStreams;
+use super::{ReadRequest, StreamGate};
 use crate::constants::{
     BACKLOG_MEMORY_DIVISOR, LEAST_SLOTS, LIGHT_BURST_COST, LIGHT_SHARES, MAX_LIGHT_COST,
     MAX_TASK_BACKLOG_COST, SLOT_COST, SLOTS_PER_THREAD,
@@ -38,38 +36,33 @@ pub(crate) struct Scheduler {
     backlog_bytes: u64,
     /// The node is overloaded if more tasks wait than it has threads for them.
     threads: usize,
+    stopped: Mutex<StoppedStreams>,
 }
-
-/// Whether one stream may be read.
-#[derive(Default)]
-pub(crate) struct StreamGate {
-    stops: AtomicUsize,
-    resumed: AtomicWaker,
-}
-
-/// Keeps a stream from being read, until it is dropped.
-struct Stop(Arc<StreamGate>);
 
 /// A read's right to run. The default is a light read's, which always has it.
 #[derive(Default)]
 pub(crate) struct Slot(Option<Box<Backlogged>>);
 
 struct Backlogged {
+    scheduler: Arc<Scheduler>,
     claim: Claim<String>,
     /// It came to an overloaded node, or with a flood.
     gives_way: bool,
-    waiting: Option<(Ticket, Option<Stop>)>,
+    waiting: Option<Ticket>,
     running: Option<Front>,
+    /// It has yet to give its slot up for the first time.
+    holds_streams: bool,
 }
 
 impl Scheduler {
-    pub fn new(threads: usize, memory_bytes: u64) -> Self {
+    pub fn new(threads: usize, memory_bytes: u64) -> Arc<Self> {
         let slots = (threads as u64 * SLOTS_PER_THREAD).max(LEAST_SLOTS);
-        Self {
+        Arc::new(Self {
             slots: FairQueue::new(slots * SLOT_COST),
             backlog_bytes: memory_bytes / BACKLOG_MEMORY_DIVISOR,
             threads,
-        }
+            stopped: Mutex::default(),
+        })
     }
 
     /// If it is, its task is charged for it.
@@ -80,24 +73,26 @@ impl Scheduler {
     }
 
     /// Adds `read` to the backlog.
-    pub fn queue(&self, gate: &Arc<StreamGate>, read: &ReadRequest<'_>) -> Slot {
+    pub fn queue(self: &Arc<Self>, gate: &Arc<StreamGate>, read: &ReadRequest<'_>) -> Slot {
         let (cost, size_bytes) = (read.cost(), read.size_bytes());
+        // In this queue there is no light work to leave room for.
         let claim = Claim::new(Class::Upkeep, Some(read.job.into()), cost.min(SLOT_COST));
         let claim = Claim { task: read.task, cost, size_bytes, ..claim };
         let (ticket, ahead) = self.slots.join(claim.clone());
-        let floods =
-            ahead.task_cost >= MAX_TASK_BACKLOG_COST || ahead.user_bytes >= self.backlog_bytes;
-        let waiting = Some((ticket, floods.then(|| Stop::new(gate))));
-        let gives_way = floods || ahead.tasks > self.threads;
-        Slot(Some(Box::new(Backlogged { claim, gives_way, waiting, running: None })))
+        let floods = self.is_flood(ahead);
+        self.stopped.lock().note_arrival((read.job, read.task), floods.then_some(gate));
+        Slot(Some(Box::new(Backlogged {
+            scheduler: self.clone(),
+            claim,
+            gives_way: floods || ahead.tasks > self.threads,
+            waiting: Some(ticket),
+            running: None,
+            holds_streams: true,
+        })))
     }
 
-    /// Waits until the read may run. One that has given its slot up has paid for it already.
-    pub async fn wait_for(&self, slot: &mut Slot) {
-        let Some(read) = slot.0.as_mut().filter(|read| read.running.is_none()) else { return };
-        let again = || (self.slots.join(Claim { cost: 0, ..read.claim.clone() }).0, None);
-        let (ticket, _stop) = read.waiting.take().unwrap_or_else(again);
-        read.running = Some(ticket.await);
+    fn is_flood(&self, ahead: Ahead) -> bool {
+        ahead.task_cost >= MAX_TASK_BACKLOG_COST || ahead.user_bytes >= self.backlog_bytes
     }
 }
 
@@ -112,9 +107,29 @@ impl Slot {
         self.0.as_ref().is_some_and(|read| read.gives_way)
     }
 
+    /// Waits until the read may run. One that has given its slot up has paid for it already.
+    pub async fn take(&mut self) {
+        let Some(read) = self.0.as_mut().filter(|read| read.running.is_none()) else { return };
+        let again = || read.scheduler.slots.join(Claim { cost: 0, ..read.claim.clone() }).0;
+        let ticket = read.waiting.take().unwrap_or_else(again);
+        read.running = Some(ticket.await);
+    }
+
     /// Call it before the read waits for anything slower than the disk cache.
     pub fn give_up(&mut self) {
-        self.0.iter_mut().for_each(|read| read.running = None);
+        let Some(read) = &mut self.0 else { return };
+        (read.waiting, read.running) = (None, None);
+        if std::mem::take(&mut read.holds_streams) {
+            let (scheduler, job) = (&read.scheduler, &read.claim.user);
+            let floods = |task| scheduler.is_flood(scheduler.slots.ahead(job, task));
+            scheduler.stopped.lock().note_departure(job.as_ref().expect("it has one"), floods);
+        }
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.give_up();
     }
 }
 
@@ -135,31 +150,4 @@ pub(crate) fn in_turns<F: Future>(
         }
         polled
     })
-}
-
-impl StreamGate {
-    pub fn poll_open(&self, cx: &mut Context<'_>) -> Poll<()> {
-        if self.stops.load(Relaxed) > 0 {
-            self.resumed.register(cx.waker());
-            if self.stops.load(Acquire) > 0 {
-                return Poll::Pending;
-            }
-        }
-        Poll::Ready(())
-    }
-}
-
-impl Stop {
-    fn new(gate: &Arc<StreamGate>) -> Self {
-        gate.stops.fetch_add(1, Relaxed);
-        Self(gate.clone())
-    }
-}
-
-impl Drop for Stop {
-    fn drop(&mut self) {
-        if self.0.stops.fetch_sub(1, AcqRel) == 1 {
-            self.0.resumed.wake();
-        }
-    }
 }

@@ -66,7 +66,7 @@ impl Cloud {
     /// `http(s)://host:port/bucket/prefix` for another S3 server. Credentials and options come from
     /// the provider's usual variables, files and metadata service.
     ///
-    /// Requests run on [`Pool::Storage`], whoever makes them. Otherwise a connection that a low-priority
+    /// Requests run on [`Pool::Storage`], whoever makes them. Otherwise a connection that a
     /// compaction opened would go on running on its threads when a lease renewal reuses it.
     pub fn open(url: &str, io: Env) -> Result<Self, OpenError> {
         Self::open_within(url, io, u64::MAX)
