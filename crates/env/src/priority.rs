@@ -14,8 +14,13 @@ impl Class {
     pub fn rank_thread(self) {
         #[cfg(target_os = "linux")]
         if let Ok(sched_nice) = rustix::process::getpriority_process(None) {
-            // Linux's default is at most 3 ms.
-            let slice_ns = if self == Self::Light { 500_000 } else { 20_000_000 };
+            let slice_ns = match self {
+                Self::Light => 500_000,
+                // A serving thread that has had its share waits for the whole of this.
+                Self::Upkeep => 1_000_000,
+                // A thread that yields gives up the rest of this.
+                Self::Backlog => 20_000_000,
+            };
             let attributes = libc::sched_attr {
                 size: size_of::<libc::sched_attr>() as u32,
                 sched_policy: 0,

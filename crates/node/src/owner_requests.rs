@@ -11,6 +11,7 @@ use tidemark_protocol::{
 use tidemark_tree::{Replay, Tree};
 
 use crate::constants::CLAIM_TIMEOUT;
+use crate::constants::REPEATED_REFUSAL_DELAY;
 use crate::corruption_log::CorruptionLog;
 use crate::counters::Counters;
 use crate::primary::{
@@ -97,6 +98,14 @@ impl OwnerRequests {
             Err(Reason::Busy) => self.counters.rejected_segments.add(1),
             Err(_) => 0,
         };
+        if progress.as_ref().is_err_and(|refusal| refusal.reason() == Reason::Busy) {
+            let now = self.env.now();
+            let last = replica.last_refused.lock().replace(now);
+            if last.is_some_and(|last| now - last < 2 * REPEATED_REFUSAL_DELAY) {
+                drop((primary, replica));
+                self.env.sleep(REPEATED_REFUSAL_DELAY).await;
+            }
+        }
         progress
     }
 

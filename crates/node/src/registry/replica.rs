@@ -26,6 +26,8 @@ pub(crate) struct Replica {
     pub cold_reads: Mutex<ColdReads>,
     /// As a follower, whether it has ever been warm. `None` until a primary calls it.
     pub has_warmed_up: Mutex<Option<bool>>,
+    /// When a segment last found no room.
+    pub last_refused: Mutex<Option<Instant>>,
     /// Set by each request, and cleared by [`Replica::take_used`].
     used: AtomicBool,
     /// When `used` was last found set.
@@ -49,6 +51,7 @@ impl Replica {
             health,
             cold_reads,
             has_warmed_up,
+            last_refused: Mutex::default(),
             used,
             last_used,
             idle,

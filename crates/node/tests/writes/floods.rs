@@ -42,3 +42,14 @@ async fn a_flood_of_writes_to_many_partitions_leaves_memory_for_another_job() {
     assert!(of_flood.iter().all(|&refused| refused > 100), "{of_flood:?}");
     assert_eq!(of_quiet, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_that_sends_a_refused_segment_again_at_once_is_slowed() {
+    let env = Env::seeded(1);
+    let link = SharedLink::new(&env, 1 << 30);
+    let rig = &Rig::start(env.clone(), Storage::new(env, link.clone())).await;
+    link.latency_ms.store(500, Relaxed);
+    let flood = |task| refusals(rig, ("flood", task), 100_000, Duration::from_millis(2));
+    let refused = join_all((0..8).map(flood)).await;
+    assert!(refused.iter().all(|count| (100..500).contains(count)), "{refused:?}");
+}

@@ -31,7 +31,7 @@ pub struct CompactionLimiter {
     pub debt_bytes: Gauge,
     pub running: Gauge,
     /// Those whose trees are running out of run slots. While there are any, all rank with flushes for the CPU,
-    /// since they share threads and memory. Otherwise they give way to all other work.
+    /// since they share threads and memory. Otherwise they offer their core after each slice.
     pub due: Gauge,
 }
 
