@@ -7,6 +7,8 @@ another job kept 29% and 61% of its reads if the flood had one connection, and 0
 A job's window stops its connections while its reads pile up, and jobs share unflushed memory.
 **The target is not met yet:** the quiet job keeps its writes, but its p99 passes 10 ms beside scans, large batches and writes.
 
+**Later** [the scheduler](scheduler.md) replaced the window.
+
 | question | chosen | why not the other |
 | --- | --- | --- |
 | What takes turns? | A connection, for 0.5 ms, charged to the job of its last request. | Parking requests leaves reading, decoding and refusing them unshared. |

@@ -1,77 +1,130 @@
 # One scheduler, by task
 
-**This is a design. Only [its first step](#the-steps) is built.** Figures are measured unless they are marked as estimates.
+**Decision.** Nodes read their sockets at all times. A small read of a task that is within its share runs at once. Any other waits in one queue, by job and then by task, and runs on threads of its own.
+One pure function, `limits/order`, ranks the waiters there, at the disk and for the memory of lookups. No thread has a low priority: work that can wait offers its core to others, until it falls due.
+
+**It is not the one queue that was designed.** It replaced the read window, the placing of large reads and the threads' niceness. [Five other limiters stay](#what-it-did-not-replace).
+**Light tasks miss their target of 1%, and the rate under overload has fallen.**
+
+All runs here had five cores of a 32-core machine whose other cores were busy, and release builds without LTO. The same build's capacity moved by up to a third within minutes.
+Each figure is one run. "Before" is `3931d6fc`. No answer was wrong in any.
 
 ## The problem
 
-A node has six queues that each limit one kind of work, and none knows tasks:
+- **Light tasks waited behind backlogs.** In `overload-with-standbys`, 60 to 100% of their reads took over 10 ms. A job's window had stopped the stream, which light tasks share with heavy ones.
+- **On a full machine the busiest task waited for a full tail,** for 55% of the time in one run of the full `peak`.
 
-| today | limits | in order of |
+## How it works
+
+| class | work | threads | order within it |
+| --- | --- | --- | --- |
+| light | probes, segments, and reads that cost at most 64 lookups and are within their task's share | the connection's, with a time slice of 0.5 ms | jobs take [turns](noisy-job.md) |
+| upkeep | flushes, compactions, fills | their pools, with a slice of 1 ms | compactions yield after each step, unless a tree has 10 runs |
+| backlog | other reads | a pool with a slice of 20 ms | the job that has had least, and its task that has had least |
+
+- **A read's cost** is known before it runs: its lookups, and a sixteenth of the rows that its ranges may give.
+- **A task's share** is four times what each of its job's waiting tasks gets. So it needs no estimate of the node's capacity, and while no read waits it costs one atomic load.
+- **The backlog has two slots for each thread,** and eight at least. A read that waits for one holds only its request. One that needs object storage gives its slot back.
+- **A backlog leaves a quarter** of the disk's queue and of the lookups' memory to light reads, which also pass its waiters.
+- **The backlog yields its core** after each 0.5 ms, but only once more tasks wait than it has threads, or in a flood.
+- **A stream is stopped only by a flood:** when its task has 4,096 lookups waiting, or its job a 32nd of the memory.
+
+The simulation runs the order, the slots and the stopping of streams. It has no cores, so it says nothing of slices and yields.
+
+## Results
+
+RESULTS
+
+## Light reads: what each change gained
+
+`overload-with-standbys` with a retention of 25 s, on tmpfs, for 8 or 12 s. The runs were made in turn.
+
+| | light reads over 10 ms, % | thousand payments a second |
 | --- | --- | --- |
-| `rpc/turns` | a serving thread's time | job, then connection |
-| `node/read/window` | a job's reads under way, by not reading its sockets | stream |
-| `node/read/miss_limiter` | lookups' memory, in six semaphores | job, or arrival |
-| write stalls in `node/primary/ingest` | unflushed memory | job |
-| `tree/resources/compaction_pacer` | compactions' bytes a second | job |
-| `tree/warm/fill_budget` | downloads under way | urgency |
+| before | 96, 66, 88 | 53, 81, 70 |
+| the queue, with the backlog at nice 5 or 10, and light reads counted twice toward a task's share | 75 | 45 |
+| counted once | 30, 27, 16, 25 | 55, 53, 56, 55 |
+| not counted | 8, 13 | 65, 56 |
+| and the backlog yields | 6.5, 7.6, 12 | 59, 52, 54 |
+| and flush, storage and disk threads at nice 5 | **2.0,** 5.5 | 59, 49 |
+| counted a quarter; the backlog yields at nice 0, with a slice of 1 ms | 40 | 66 |
+| the same with 5 ms, and only when overloaded | 26 | 62 |
+| **with 20 ms** | 13 | 58 |
 
-The operating system ranks the threads behind them. Three measurements show what that costs:
+**An equal share is too little.** At twice the capacity, an equal share is about 1,400 payments a second, and the light half of the tasks have 500 to 960. Their reads are small, and so dearer.
+They went in and out of the backlog, and a task that is in it catches up slowly.
 
-- **Light tasks wait behind backlogs.** In `overload-with-standbys`, 60 to 100% of their reads take over 10 ms, where the target is 1%. Over half of a slow round trip pass before the node
-  has read the request: the window has stopped the stream, and the light task shares that with heavy ones. [Taking large reads off the connection's thread](hot-task.md) did not change that.
-- **Reads starve the flushes that they depend on.** In the full `peak` on a machine that was 1% idle, the busiest task ended 35 s behind. It had waited for a full tail for 55% of the time.
-- **A late flush wastes reads, and a late read wastes itself.** Under overload about 1% of answers came after the floor had passed them, and were asked for again.
+**What it costs.** A light payment took the serving threads about 11 µs, and one in the backlog 8.5. Six workers send two nodes 3,000 messages a second for as long as any of their tasks is on time.
+That is about a tenth of the core. The old order also gave compactions almost nothing, where they now take 5%, so its rate would not have lasted.
 
-## The design
+**What stands in the way of 1%.** The serving threads of the two nodes use half of the core, and wait for it as long again: for each other, and for flushes and requests to storage.
+A bare echo on that core has a p99 of 2 to 4 ms, of the 6 that a tick leaves. Only a niceness for upkeep brought it to 2%, and that is unsafe, as the next table shows.
 
-**Nodes read their sockets at all times, and queue requests by task.** A request that waits costs only its bytes. A stream is stopped only once its caller's quota is full, which takes a flood and not a backlog.
+## Why no thread has a niceness
 
-Each serving thread runs slices of 0.5 ms. It takes the next from the first of these classes that has one:
+A niceness counts against every process of the machine, and an unprivileged thread cannot take it back. `peak --scale 0.06` with a fifth of its retention ran at 70,000 payments a second on two cores, which
+its workers and nodes filled. Each pair ran at once, on cores of its own. The busiest task is offered 19,400 a second.
 
-| class | work | order within it |
-| --- | --- | --- |
-| 1 | probes, cancels, and reads within their task's share | arrival |
-| 2 | segments, flushes, and compactions that are due | the earliest deadline: a full tail, or a tree's last run slot |
-| 3 | other reads | jobs in turn, and in a job the task that has had least |
-| 4 | fills, and compactions that only free room | urgency, as today |
+| | thousand payments a second | the busiest task's lag, s | light reads over 10 ms, % |
+| --- | --- | --- | --- |
+| before; and the backlog at nice 10, always yielding | 68; 60 | 2.1; **11.1** | 20; 7 |
+| always yielding, at nice 0; and at nice 5 | 62; 60 | 8.9; 10.6 | 34; 21 |
+| before; and **yielding only when overloaded** | 67; 65 | 2.6; 4.8 | 27; 19 |
 
-- **A task's share** is a token bucket of lookups: its job's share of the node, divided by the job's tasks that have read in the last second. It goes by use and not by size,
-  so a light task that was delayed stays in class 1. A prototype that went by size left 17 to 39% of light reads late.
-- **Class 1 cannot starve class 2,** since the shares add up to half of the threads' time. Class 2 cannot starve class 3 for long, since reads cause the writes.
-- **Class 1 stays on its connection's thread,** as [small reads do today](serving-threads.md). The others are in one queue for the node, which any thread takes from.
-- **The same classes order the disk and the GETs.** The disk's queue keeps a quarter of its depth for class 1. Without that, a light read waits 3 ms behind 192 others.
-- **A slice reserves its memory before it runs,** from one of three fixed pools: lookups, unflushed segments, and background buffers. Work that gets none stays queued, and holds nothing.
-  A read that needs object storage gives its thread back, and keeps only the reservation for its missing blocks.
+With upkeep at nice 5 too, a larger run on five cores left 42 of 90 tasks behind, against one without. The host was slower in that run, so not all of that is the niceness.
 
-Flushes and compactions then run on the serving threads, so their loops must yield at least every 0.5 ms. That removes the flush and compaction pools, and the thread priorities with them.
+A yield does the same work, and can be left out at any moment. On Linux 7.3 a thread that yields gives up the rest of its slice, so the slice sets how much it gives way. Older kernels were not measured.
 
-## What it deletes
+## Full tails
 
-| goes | lines | replaced by |
-| --- | --- | --- |
-| `rpc/turns`, `rpc/large_reads` | 340 | the queue of slices |
-| `node/read/window`, and most uses of `rpc/hold_notice` | 160 | the quota alone |
-| `node/read/miss_limiter`, `tree/resources/read_memory` | 700 | the pool for lookups |
-| stalls in `node/primary/ingest` | about 100 | the pool for segments. A segment that finds no room waits unanswered, and its task's tail fills |
-| `tree/resources/compaction_pacer` | 190 | deadlines in class 2, and class 4 |
-| `tree/warm/fill_budget` | 240 | class 4 for the disk. Its window for the link belongs in storage's one limiter |
+**A wrong guess:** that reads starved the flushes. They starved the *compactions*, which ran at nice 10 and yielded after each step. Trees then reached their cap of 12 runs,
+each flush rewrote the youngest run, and the write stall halved the rate for each 16 MB of that. It takes over 20 s to show. The same pair, for 90 s:
 
-The memory ledger, the tokens' quotas, the backstop and storage's circuit breaker stay. We estimate the scheduler at 600 lines.
+| | the busiest task waited for a full tail | its payments a second | write amplification | payments a core-second |
+| --- | --- | --- | --- | --- |
+| before | 33% of the time, and 29% in another run | 7,500 | 5.2 | 35,700 |
+| compactions rank with flushes once a tree has 10 runs | **never** | 11,000 | **2.6** | 37,900 |
 
-## The steps
+That task stayed behind in both, since the cores had no room. Both still reached 12 runs at times. Upkeep had slices of 20 ms in these runs.
 
-Each can land by itself, and deletes what it replaces.
+## Floods
 
-1. **Large reads run on any thread, and can be cancelled.** This is built: it is class 3's place, without its order.
-2. **Queue reads by task, in place of the window.** Classes 1 and 3 for threads. This is the step that should meet the 1%.
-3. **One reservation for each slice,** in place of the miss limiter and the read memory. Give the disk's queue the classes too.
-4. **Flushes and compactions as slices,** in place of the pacer and the stalls.
-5. **Fills.**
+`noisy_job` with 64 connections and its cache on tmpfs, for 4 s. The node had three cores, and the two jobs shared two others. The quiet job's p99, in ms:
+
+| | gets | 4,096 gets a request | scans | writes |
+| --- | --- | --- | --- | --- |
+| before | | 6.2 | 7.3 | 34 |
+| the queue | 5.2, 4.0 | 9.5, 5.1 | 5.8 | 43, 49 |
+| and stopped streams hold no read | 7.2 | 5.0, 5.0 | 6.6 | |
+| and only slices of 1 ms for upkeep, in place of 20 | | | | 42, 36 |
+| and only a delay of 50 ms for a repeated refusal | | | | 36, 20 |
+| **both** | | | | **15, 11** |
+
+The flood of scans was served 526 MB a second, and 136 before. That of writes got about 320 throughout. That of large requests was mostly refused, before and after.
+
+With the floods' own threads on the node's cores too, large requests were served, and **the quiet job fares worse than before:** 73 ms against 35, with 71 MB a second served against 112.
+While each stopped stream kept one read in the queue, it was 248 ms and 23 MB. The rest is not explained.
+
+The delay is close to [an option that was once dropped](noisy-job.md#not-kept). That stalled the next segment, and this holds back only a refusal that has been decided.
+
+## What it did not replace
+
+None of these was built. The design had flushes and compactions run as slices on the serving threads, and one reservation for each slice.
+
+| stays | why |
+| --- | --- |
+| `rpc/turns` | It shares the reading and parsing of requests among jobs, which comes before any queue by task. It uses the same order. |
+| `node/read/miss_limiter` | Its pool for running lookups now has the classes. Its two pools for misses could be one queue, with few misses as the light class. But a wave that needs most of that pool would then starve, and `cold-cache` must be run first. |
+| `tree/resources/read_memory` | A read [cannot know the size of its rows](read-memory.md) until it meets them, so it cannot reserve them beforehand. |
+| write stalls | They bound what flushes rewrite at the cap. With due compactions they are seldom reached. |
+| `tree/resources/compaction_pacer` | Classes rank work for a core. A [wave](waves.md) on idle cores would still fill the disk and the link, and operators set their limit there. |
+| `tree/warm/fill_budget` | Its window measures the link, which no class does. Its lanes could be classes of one queue whose capacity varies. |
+
+Flushes keep their own threads, since a sort and the building of a filter are not sliced, and would hold up light reads.
 
 ## Risks
 
-- **It trades goodput for latency.** In a model of classes 1 and 3 on one core, late light reads fell from 100% to none, and goodput by 13%: small reads cost more for each lookup.
-- **Workers have the same queue.** A heavy task's batch keeps a worker's one thread for 3 to 6 ms, which no node can mend. So 1% may need smaller batches in workers that have light tasks too.
-- **`overload-with-standbys` has two nodes on one core.** The operating system gives each about 3 ms at a time, which takes half of a light read's 6 ms of slack.
-- **One queue for all threads is a shared lock.** At one slice for each 0.5 ms that is cheap, but class 1 must never take it.
-- **The simulation has no serving threads,** so it tests none of `rpc/turns` today. The order must be a pure function, which it can run.
+- A wave of the backlog waits for as long as light reads hold three quarters of the lookups' memory.
+- A read's cost ignores the size of its values. Loans bound the memory of large ones, but a get of a megabyte counts as light.
+- Segments are parsed on the serving threads, whatever their size. That is probably the rest of the wait beside a flood of writes.
+- A heavy task's batch keeps its worker's one thread for 3 to 6 ms, which no node can mend.

@@ -4,6 +4,8 @@
 deadline follows its tree's mean rate of flushes. Flush, storage and disk-write threads take a long time slice, so that readers preempt them.
 **The effect on read latency at full scale is not measured.**
 
+**Later** [the slices and the niceness changed](scheduler.md).
+
 ## The problem
 
 About 20 s after the load of `peak` starts, compactions wrote 3 to 5 times their mean, although they were paced. A series of `compacted_bytes` beside
