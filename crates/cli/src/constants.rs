@@ -32,6 +32,9 @@ pub(crate) const MAX_DURATION: Duration = Duration::from_secs(100 * 365 * 24 * 3
 /// `--threads` is held to this, or to the number of cores if that is more. Further threads would serve
 /// no faster, and the system may refuse them.
 pub(crate) const MAX_THREADS_OF_FEW_CORES: usize = 64;
+/// A node has at most one thread for its backlog of reads for each this much of its memory. Each keeps a megabyte
+/// or two of spare buffers, and allocates faster than the memory is measured.
+pub(crate) const MEMORY_PER_BACKLOG_THREAD: u64 = 64 << 20;
 /// An unknown key is taken for a typo of a known one from this normalized Damerau-Levenshtein
 /// similarity.
 pub(crate) const MIN_KEY_SIMILARITY: f64 = 0.6;

@@ -79,7 +79,7 @@ impl Session {
         let began = node.env.now();
         let times = [self.arrival.lock().unwrap_or(began), began];
         let request = read.request()?;
-        if node.reader.is_light(&request) {
+        if node.reader.scheduler.is_light(&request, node.reader.miss_limiter.has_room()) {
             return self.run(&node, (&read, &request), Slot::default(), times).await;
         }
         let slot = node.reader.scheduler.queue(&self.gate, &request);

@@ -65,11 +65,13 @@ impl Scheduler {
         })
     }
 
-    /// If it is, its task is charged for it.
-    pub fn is_light(&self, read: &ReadRequest<'_>) -> bool {
+    /// If it is, its task is charged for it. The node `has_room` if a light read's lookups could begin.
+    pub fn is_light(&self, read: &ReadRequest<'_>, has_room: bool) -> bool {
         let (task, cost) = ((read.job, read.task), read.cost());
-        cost <= MAX_LIGHT_COST
-            && self.slots.try_pass(task, cost.div_ceil(LIGHT_SHARES), LIGHT_BURST_COST)
+        let is_within_share =
+            || self.slots.try_pass(task, cost.div_ceil(LIGHT_SHARES), LIGHT_BURST_COST);
+        // A read may wait a minute for its offset, and in the backlog it would hold more than its quota counts.
+        cost <= MAX_LIGHT_COST && (read.may_wait_for_offset() || has_room && is_within_share())
     }
 
     /// Adds `read` to the backlog.
