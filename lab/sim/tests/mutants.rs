@@ -17,7 +17,7 @@ fn patches(folder: &str) -> Vec<PathBuf> {
 fn every_mutant_still_applies() {
     let (rules, regressions) = (patches("lab/mutants"), patches("lab/mutants/regressions"));
     assert!(!rules.is_empty() && !regressions.is_empty());
-    for mutant in rules.iter().chain(&regressions) {
+    for mutant in rules.iter().chain(&regressions).chain(&patches("lab/mutants/bundles")) {
         let dry_run = Command::new("patch")
             .args(["--dry-run", "--force", "--strip", "1", "--fuzz", "0"])
             .current_dir(root())

@@ -88,6 +88,7 @@ impl World {
     /// Member 1, which has committed "first" for the first partition, in its bundle 2.
     pub async fn first_primary(&self) -> (Bundles, Arc<Claim>) {
         let member = self.member(1, roster(1, 1, &[])).await;
+        self.wait(1).await;
         let claim = member.claim(&partition(0)).await.unwrap().0;
         commit(&member, &claim, "first").await.unwrap();
         assert_eq!(member.report().confirmed, 2);

@@ -8,6 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tidemark_bundle::BundleId;
 use tidemark_env::Env;
 use tidemark_storage::{Bucket, Condition, Error, Listed, Object, Tag};
 use xxhash_rust::xxh3::xxh3_64;
@@ -115,7 +116,10 @@ impl Bucket for Link {
         self.request("GET", get).await
     }
 
-    async fn get_range(&self, path: &str, _: Range<u64>) -> Result<Bytes, Error> {
+    async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        if BundleId::of_path(path).is_some() {
+            return Ok(self.get(path, None).await?.bytes.slice(range.start as usize..));
+        }
         if self.faults.lock().file_reads_fail || path == BAD_FILE {
             return Err(Error::Unavailable("reads of files fail".into()));
         }
@@ -143,6 +147,7 @@ impl Bucket for Link {
             Condition::Is(tag) => Some(Some(tag.clone())),
             Condition::Absent => Some(None),
             Condition::None if bytes.is_empty() || is_never_read(path) => None,
+            Condition::None if BundleId::of_path(path).is_some() => None,
             Condition::None => unreachable!("leases and placements change only by swap"),
         };
         // As in S3, the same bytes get the same tag.

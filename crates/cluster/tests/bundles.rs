@@ -1,0 +1,136 @@
+//! Founders and planners of a cluster that commits in bundles.
+
+#[allow(dead_code, reason = "other tests use the rest")]
+#[path = "world/bucket.rs"]
+mod bucket;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tidemark_bundle::{Author, BundleId, Bundles, SEALS};
+use tidemark_cluster::{Config, Host, Member, ProbeOutcome, TaskReport, uses_bundles};
+use tidemark_env::Env;
+use tidemark_protocol::wire::Probe;
+use tidemark_storage::Storage;
+
+use self::bucket::{Link, Store};
+
+struct Idle;
+
+impl Host for Idle {
+    fn report(&self) -> Vec<TaskReport> {
+        Vec::new()
+    }
+
+    fn pending_loads(&self) -> u64 {
+        0
+    }
+
+    fn probe(&self, _: u64, _: &str, _: Probe, _: Duration) -> BoxFuture<'_, ProbeOutcome> {
+        Box::pin(std::future::ready(ProbeOutcome::Refused))
+    }
+}
+
+struct World {
+    env: Env,
+    store: Arc<Mutex<Store>>,
+}
+
+impl World {
+    fn new() -> Self {
+        Self { env: Env::seeded(1), store: Arc::default() }
+    }
+
+    fn storage(&self) -> Storage {
+        let link =
+            Link { env: self.env.clone(), store: self.store.clone(), faults: Mutex::default() };
+        Storage::new(self.env.clone(), Arc::new(link))
+    }
+
+    fn start(&self, slots: u32, has_bundles: bool) -> (Member, Option<Bundles>) {
+        let bundles = has_bundles.then(|| Bundles::new(self.env.clone(), &self.storage()));
+        let config = Config { slots, ..Config::new("node:7070".into()) };
+        (
+            Member::join_with(
+                self.env.clone(),
+                self.storage(),
+                config,
+                Arc::new(Idle),
+                bundles.clone(),
+            ),
+            bundles,
+        )
+    }
+
+    /// A node founds the cluster, runs for a while, and dies. Gives the placement's version and its slots.
+    async fn run_founder(&self, slots: u32, seconds: u64) -> (u64, usize) {
+        let (member, bundles) = self.start(slots, true);
+        self.env.timeout(Duration::from_secs(60), member.joined()).await.unwrap();
+        let version = *member.placement_version().borrow();
+        self.env.sleep(Duration::from_secs(seconds)).await;
+        bundles.unwrap().stop();
+        (version, member.primary_slots().len())
+    }
+
+    fn remove(&self, is_removed: impl Fn(&str) -> bool) {
+        self.store.lock().objects.retain(|path, _| !is_removed(path));
+    }
+
+    fn paths(&self) -> Vec<String> {
+        self.store.lock().objects.keys().cloned().collect()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_founders_term_is_far_above_that_of_any_bundle_which_has_yet_to_land() {
+    let world = World::new();
+    let mut last = world.run_founder(4, 2).await.0;
+    let landed = world.paths();
+    for _ in 0..2 {
+        let is_on_its_way =
+            |path: &str| BundleId::of_path(path).is_some_and(|(id, _)| id.number > 0);
+        world.remove(|path| {
+            path.starts_with("cluster/") || is_on_its_way(path) && !landed.contains(&path.into())
+        });
+        let next = world.run_founder(4, 2).await.0;
+        assert!(next > last + 1000, "{next} follows {last}");
+        last = next;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_members_bundles_go_and_its_seals_stay() {
+    let world = World::new();
+    world.run_founder(4, 2).await;
+    let dead = world.paths().iter().find_map(|path| Author::of_path(path));
+    world.run_founder(4, 100).await;
+    let left =
+        Vec::from_iter(world.paths().into_iter().filter(|path| Author::of_path(path) == dead));
+    assert!(left.len() == 2 && left.iter().all(|path| path.starts_with(SEALS)), "{left:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_bundles_and_the_number_of_slots_outlast_a_lost_placement() {
+    let world = World::new();
+    world.run_founder(4, 2).await;
+    world.remove(|path| path.starts_with("cluster/"));
+    assert_eq!(uses_bundles(&world.storage(), false).await, Ok(true));
+    assert_eq!(world.run_founder(9, 2).await.1, 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_joins_no_cluster_that_was_founded_the_other_way() {
+    for has_bundles in [false, true] {
+        let world = World::new();
+        let founder = world.start(4, has_bundles).0;
+        world.env.timeout(Duration::from_secs(60), founder.joined()).await.unwrap();
+        let other = world.start(4, !has_bundles).0;
+        world.env.sleep(Duration::from_secs(30)).await;
+        drop(founder);
+        world.env.sleep(Duration::from_secs(30)).await;
+        assert!(!other.is_admitted());
+        assert_eq!(uses_bundles(&world.storage(), !has_bundles).await, Ok(has_bundles));
+    }
+}
