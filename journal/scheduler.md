@@ -4,7 +4,7 @@
 One pure function, `limits/order`, ranks the waiters there, at the disk and for the memory of lookups. No thread has a low priority: work that can wait offers its core to others, until it falls due.
 
 **It is not the one queue that was designed.** It replaced the read window, the placing of large reads and the threads' niceness. [Five other limiters stay](#what-it-did-not-replace).
-**Light tasks miss their target of 1%, and the rate under overload has fallen.**
+**Light tasks miss their target of 1%, and the rate under overload has fallen, by about a fifth.**
 
 All runs here had five cores of a 32-core machine whose other cores were busy, and release builds without LTO. The same build's capacity moved by up to a third within minutes.
 Each figure is one run. "Before" is `3931d6fc`. No answer was wrong in any.
@@ -25,7 +25,7 @@ Each figure is one run. "Before" is `3931d6fc`. No answer was wrong in any.
 - **A read's cost** is known before it runs: its lookups, and a sixteenth of the rows that its ranges may give.
 - **A task's share** is four times what each of its job's waiting tasks gets. So it needs no estimate of the node's capacity, and while no read waits it costs one atomic load.
 - **The backlog has two slots for each thread,** and eight at least. A read that waits for one holds only its request. One that needs object storage gives its slot back.
-- **It has one thread for each 64 MiB of memory,** and no more than serve. With 24 of them, a node of 128 MiB reached 137 in a test. Their spare buffers are the likely cause.
+- **It has one thread for each 64 MiB of memory,** and no more than `--threads`. With 24 of them, a node of 128 MiB reached 137 in a test. Their spare buffers are the likely cause.
 - **A backlog leaves a quarter** of the disk's queue and of the lookups' memory to light reads, which also pass its waiters.
 - **The backlog yields its core** after each 0.5 ms, but only once more tasks wait than it has threads, or in a flood.
 - **A stream is stopped only by a flood:** when its task has 4,096 lookups waiting, or its job a 32nd of the memory.
@@ -36,14 +36,16 @@ The simulation runs the order, the slots and the stopping of streams. It has no 
 
 | | target | before | after |
 | --- | --- | --- | --- |
-| light reads over 10 ms, at twice the capacity | 1% | 66 to 96% | **13%,** and 20 to 32 on a busier host |
-| thousand payments a second in those runs | | 53 to 81 | **58,** and 36 to 41 on that host |
+| light reads over 10 ms, at twice the capacity | 1% | 66 to 96% | **13 and 15%,** and 20 and 32 on a busier host |
+| thousand payments a second in those runs | | 53 to 81 | **58 and 59,** and 41 and 36 on that host |
+| that rate over the rate of one node without standbys | 90% | [82 to 92%](no-read-twice.md) | **79%:** 59 over 75 |
 | another job's read p99 beside [floods](#floods) of reads; of writes, ms | 10 | 6 to 7; 34 | 5 to 7; **11 to 15** |
 | the busiest task's time with [a full tail](#full-tails), on full cores | none | 29 to 33% | none |
 | `peak --scale 0.05` on a disk, payments a core-second | no less | 16,310 | 16,400 |
 | the same at 0.02 | no less | 13,530 | 14,500 |
 | a third of `hot-task`, thousand payments a second on a disk; on tmpfs | | 46.5; 49.4 | 49.2; 54.5 |
 
+Of the four runs under overload, those with 15 and 32% had slices of 1 ms for upkeep, as now. The others had 20.
 The last three rows are of pairs that ran at once on the same cores, and the later build has other changes too. Those cores were full in `hot-task`, so it shows only that nothing was lost.
 
 ## Light reads: what each change gained
