@@ -26,15 +26,17 @@ The same build varied by a quarter between runs, so only the trend counts.
 
 The last of our rows came after a warm-up job, and the others did not.
 
-All stateful queries, as times RocksDB's work for each core. Tidemark had 128 MiB in the client and 128 in the node, and RocksDB 256. Both sides ran at once.
-All results equal RocksDB's, but for q12, which uses processing time.
+All stateful queries, as times RocksDB's work for each core. Tidemark had 128 MiB in the client and 128 in the node, and RocksDB 256. Each row is a round, in which both sides ran at once.
+The first had a prefetcher that rested sooner, and lacks q23. All results equal RocksDB's, but for q12, which uses processing time.
 
 | q3 | q4 | q5 | q7 | q8 | q9 | q11 | q12 | q15 | q16 | q17 | q18 | q19 | q20 | q23 | mean |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 0.97 | 1.41 | 1.02 | **0.89** | 0.97 | 1.53 | 2.56 | 0.98 | 1.25 | 1.03 | 1.37 | 1.08 | 1.21 | 1.46 | | **1.22** |
+| **0.81** | 1.69 | 0.98 | 0.88 | 0.99 | 1.64 | 2.33 | 1.04 | 1.32 | 0.99 | 1.37 | 1.24 | 0.97 | 1.41 | 1.45 | **1.22** |
+| 1.09 | 1.64 | 0.97 | **0.83** | 1.12 | 1.58 | 2.38 | 1.00 | 1.38 | 0.94 | 1.34 | 1.29 | 1.08 | 1.41 | 1.51 | **1.26** |
 
 The targets are a mean of 1.6 and a worst of 1. [The write-back cache's entry](flink-write-back.md) has 1.29 for the build before, from runs that were set up anew and do not compare with these.
-Here that build gave 1.05, 0.78, 0.59, 1.07, 0.66, 0.95, 1.08 and 1.20 for q3, q5, q7, q15, q16, q18, q19 and q20, without a warm-up job. That is a mean of 0.90, where these eight now have 1.10.
+Here that build gave 1.05, 0.78, 0.59, 1.07, 0.66, 0.95, 1.08 and 1.20 for q3, q5, q7, q15, q16, q18, q19 and q20, without a warm-up job. That is a mean of 0.90, where these eight now have 1.10, 1.05 and 1.11. Some of that gain may be the warm-up.
 
 ## What it costs
 

@@ -47,8 +47,9 @@ Times RocksDB's rate, with RocksDB's output in each run. The sides ran in turn, 
 
 The first and the third last about a second. The last two rows include [tails in a file](tails-in-a-file.md). Without that they were 0.77 and 0.58, so the layout alone gave 3.7 and 1.5 times, and the file 1.5 and 1.2.
 
-The payments job, with 400 MiB of state and 256 of memory, is level for each core: 15,400 against 15,600 before on sync state, and 20,100 against 19,700 on async state.
-But **its rate fell by 19% and 7%**, with both builds on the same four cores, so it waited more. We suspect that its new ids are now looked up at the node, and did not check that.
+The payments job had 400 MiB of state and 256 of memory. On sync state, with the builds in turn, it did 58,500 and 57,400 payments a second, against 51,200 and 52,800 before. For each core that is 23,200 against 20,700.
+With both builds on the same four cores at once, it was level for each core: 15,400 against 15,600, and 20,100 against 19,700 on async state. But **its rate was then 19% and 7% lower**, so it waits more when its node is short of CPU.
+We suspect that its new ids are now looked up at the node, and did not check that.
 
 ## What it costs
 
