@@ -36,7 +36,7 @@ The first had a prefetcher that rested sooner, and lacks q23. All results equal 
 | 1.09 | 1.64 | 0.97 | **0.83** | 1.12 | 1.58 | 2.38 | 1.00 | 1.38 | 0.94 | 1.34 | 1.29 | 1.08 | 1.41 | 1.51 | **1.26** |
 
 The targets are a mean of 1.6 and a worst of 1. [The write-back cache's entry](flink-write-back.md) has 1.29 for the build before, from runs that were set up anew and do not compare with these.
-Here that build gave 1.05, 0.78, 0.59, 1.07, 0.66, 0.95, 1.08 and 1.20 for q3, q5, q7, q15, q16, q18, q19 and q20, without a warm-up job. That is a mean of 0.90, where these eight now have 1.10, 1.05 and 1.11. Some of that gain may be the warm-up.
+Here that build gave 1.05, 0.78, 0.59, 1.07, 0.66, 0.95, 1.08 and 1.20 for q3, q5, q7, q15, q16, q18, q19 and q20, without a warm-up job. That is a mean of 0.90, where these eight now have 1.10, 1.06 and 1.11. Some of that gain may be the warm-up.
 
 ## What it costs
 
