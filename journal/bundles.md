@@ -1,7 +1,8 @@
 # Bundles: a node commits all its partitions together
 
 **Decision.** A node writes the manifests that have changed, and its small runs, as one immutable, numbered object: a *bundle*.
-Its highest bundle is its head, and a *seal* fences it. **This is designed and model-checked, and not built.** The two seams that it needs are in the code.
+Its highest bundle is its head, and a *seal* fences it. **It is built, with pieces and deletion, for new clusters that are founded with `--bundles`.**
+The migration is not, so it is off by default. [The manual](../docs/internals/bundles.md) describes it as it is. This entry has the design as it was modelled, then [what was built](#what-was-built), and what is left.
 
 ## The problem
 
@@ -40,7 +41,7 @@ The choice has no object that changes. So an old copy of anything is the same by
 The node writes and then reads the seal, while its successor's planner writes the seal and the successor then lists. One of the two must see the other's write.
 At two commits a second, a node's requests cost $57 a month at S3's prices.
 
-## The design
+## The design, as it was modelled
 
 | path | what | is deleted |
 | --- | --- | --- |
@@ -131,20 +132,84 @@ the same heads, and takes the same term. That is `TermAboveBirths`. Today's `res
 - Old generations may be as high as a placement's version times 2³⁸ (`restart_counters_at`). A file's generation must therefore be its term times 2³⁸, and no longer its manifest's plus one.
 - It shows that garbage can go, and not that it does. It has no standbys, and no drops.
 
-## The order of work
+## What was built
 
-The seams are `tree/manifest/store.rs` and `tree/format/location.rs`. Today's objects are all in `tree/manifest/per_partition`.
+`crates/bundle` has the bytes, the writer and the reader. `cluster/{sources,succession,bundle_switch}` have the planner's part, and `tree/manifest/bundled` and `tree/sst/piece` the tree's.
+It differs from the design above in these points.
 
-| | change | where | check |
+| the design | the code | why |
+| --- | --- | --- |
+| `SstMeta` names a piece's bundle. | A bundle has a table of pieces beside each manifest. A standby gets it with each update, and asks the bucket if that is stale. | Pieces must be copied for partitions that no tree has open, and without rewriting snapshots. Manifests and backups do not change at all. `Location`, one of the two seams, was of no use and is gone. |
+| Every run under 1 MiB is a piece. | Files of up to 256 KiB are, unless the next bundle has 8 MiB of them, or 4 MiB of that job's. | A read takes a whole piece, to check it and to try the twin. A flood gets objects of its own, so it waits for nobody and delays nobody. 256 KiB is a guess. |
+| A release is a bundle. | The lease reports it once the slot's last commit is confirmed. A member that waits two leases for that gives its lease up. | It saves a commit, and a slot that was never loaded can still leave. |
+| No partition is claimed, and a generation is its term times 2³⁸. | A claim is a commit with the next generation. All claims share a bundle. | The rules for orphans and lineages stay as they were. It costs one more bundle in a takeover. |
+| Each slot lists its sources. | Each source has a bit for each slot, and one floor. | A rebuild makes every member a source of 5,040 slots. |
+| A checksum for each slot's part. | One for the index, and one for each piece. | A reader takes the twin anyway. |
+| One commit in 0.5 s. | Four may come at once, and ten a second while an owner waits or a slot has just come. | A replay got through only two tails a second. One seed did not converge for that. |
+
+The model has no reader but a successor. The code has others: a standby behind its owner's floor, `stores`, and `inspect`. Such a reader lists the bundles of the primary and the sources, gives the head its second copy,
+looks for the seal, and then checks that the placement is unchanged. That confirms the head just as its writer would. While a sealed member's head is in doubt, a node waits for the successor, and `inspect` gives no offset to trim to.
+A listing that took over 10 s is made again, and a bundle stays 15 s after its last use, so such a reader depends on the clocks' rates. A successor does not.
+
+## What the simulation found
+
+Its oracle calls a bundle *decided* once both copies have landed while there was no seal, and checks its manifests as it checks any. After each delete it also asks what a successor would find.
+
+| what | cause | cure |
+| --- | --- | --- |
+| **A live member's bundles were deleted.** | A planner slept before its sweep, and the placement was lost meanwhile. New nodes count versions from 0, so its old placement took them for members that had left. The model's sweep is one step. | It lists the paths first, reads the placement again, and deletes only those paths. |
+| A sound piece was called missing. | A bundle is confirmed a moment before its trees hear of it. A scan in between missed a piece that had just been merged. | A piece that the primary has open is never missing. |
+| A bundle was never deleted. | A former primary's idle replica kept its handles. This was reasoned, and the seeds passed afterwards. It is probably also why seed 19000000000003 failed once in CI, which could not be replayed. | A slot that leaves takes its pins along. |
+| A sealed member stayed in the placement. | Nodes that start together each try to found the cluster, and the losers seal the winner's members. | An idle member looks for its seal once a minute. |
+| A seed did not repeat. | Several futures of one task waited on a `watch`. | `Notify`. |
+
+**One bug came from writing a mutant.** `TermAboveBirths` holds in the model because a member is born at its first term. A real founder's members draw their names before the gap, so two rebuilds in a row gave out the same term.
+A founder now stores an empty bundle under a name that is born at its version, and makes that a source of all slots. A founder that loses its race leaves those two small objects until the next.
+
+After the last fix of the product, 750 seeds were run by hand. Three failed, each for the oracle: two on such an empty bundle, and one since unused slots moved minutes after the last request, so bundles now get 300 s to fall silent.
+CI runs 190 seeds with bundles beside its 970 without. So the simulation's time has grown, and is not level.
+
+**Mutants.** `lab/mutants/bundles` has one for each of the 28 rules that are built. They were tried in one binary with a switch for each. `scripts/mutants` has not been run on the patches.
+
+| caught by | rules |
+| --- | --- |
+| the simulation, within 50 seeds | `Twin`, `Seal`, `LookLast`, `WholeBase`, `SealFirst`, `Release`, `AllSources`, `NoPointer`, `HighestTerm`, `Mend`, `Refuse`, `KeepFromBase`, `SnapshotsPin`, `Lend`, `KeepInDoubt`, `Sweep`, `SpareLaterFiles`, `Relist`, `Register` |
+| a directed test, and the simulation by a side effect | `ClaimFirst` |
+| only a directed test; 30 to 80 seeds missed them | `SealTwin`, `SealsStay`, `Rehome`, `Floor`, `DeleteAfterConfirming`, `OrphansAfterClaim`, `TermGap`, `TermAboveBirths` |
+
+Thirty seeds with random faults caught only eleven, since a deposed member hears of that from its lease before it reads a seal. `bad_takeovers.rs` cuts a zombie off from its lease alone, and keeps successors from reading.
+
+## What it gains
+
+Four nodes, the load and a bucket in memory with 20 to 200 ms shared **five cores** of a busy machine. Each figure is one run of a release build without LTO. No read and no row was wrong.
+The figures for `30b3ca48` are older, and other changes have come since, so times and cores are not the gain of bundles alone. Requests are.
+
+| | `30b3ca48`, 32 cores | bundles | target |
 | --- | --- | --- | --- |
-| 1 | A bundle's bytes, with a checksum for its index and for each slot's part. | a new crate, which knows no tree | the fuzzer |
-| 2 | The writer (`member.rs` in the model) and the reader (`reader.rs`), as decisions without I/O. | that crate | a directed test for each of their rules |
-| 3 | Terms, sources, seals, the empty first bundle, and the rebuild (`planner.rs`). A lease tells of releases and of copied slots. | `cluster`: `placement`, `planner`, `lease`, `placement_reset` | its tests of faults |
-| 4 | A second `ManifestStore`. Its `claim` and `load` go by the slot's manifests in memory, `commit` waits for the next bundle, and stored and confirmed become one moment. | `tree/manifest`; `node/primary/{term,handover}` | the simulation, whose oracle must read bundles, with a mutant for each rule |
-| 5 | What still goes round the store: `inspect::list_partitions` and `describe`, `Tree::has_sound_spare`, the fence's changelog and generation, and `COMMIT_FOLDERS` in the storage's meter. | `tree/inspect`; `node/report/list_stores` | the operator's sequences |
-| 6 | Migration (`migration.rs`), behind the operator's word. | `tree/manifest/per_partition`, cut down to its claim | fixtures of formats 1 to 3; released clients under load, with kills |
-| 7 | Pieces. `SstMeta` gains a bundle and an offset, which `Location::of` reads. `range_to_verify` must then not read past a piece, errors must name the file and not its object, and a failed read tries the twin. | `tree`: `format`, `flush`, `sst` | a corrupt piece in either copy |
-| 8 | Deletion (`deletion.rs`), copying, and each job's share of a bundle. A standby gets its part of a bundle in one message. | `tree/gc`; `node/primary/followers`, `node/orphan_scan` | the oracle's orphans; a flooding job |
-| 9 | Delete the committer of `per_partition`, fences, `Undo` and `SetAside`. Rewrite the repair pages. | | |
+| 1,280 partitions, a checkpoint every 10 s: requests a month | $11,000 | **$279** | $400 |
+| 40,960 partitions, slowly written | $37,000 | **$461** | $1,000 |
+| opening them all | 76 s | 7.3 s, and 11.8 s beside a build; 544 requests | 5 s |
+| one node is killed, until the last is durable | 19 s; 31 s on four cores | 24 s; 16,000 requests, where there were 201,000 | 8 s |
+| all nodes are killed | 157 s | 49 s; 7,000 requests | 16 s |
+| the nodes' cores; memory for a partition | 2.3; 85 kB | 1.5; 39 kB | 0.6; 30 kB |
+| at 10,240, on an earlier build: open; one killed; all killed | | 1.6 s; 9.7 s; 18 s | |
 
-Step 6 can ship without 7 and 8. A checkpoint's six PUTs for each partition are then one, and there are no claims. Pieces give the rest.
+Leases and the placement are $220 of each bill. A checkpoint of 1,280 partitions takes 0.8 to 1.0 s. `stores` takes 3.5 s for them.
+At first the scan for orphans read other members' bundles again for each partition, and the bills were $648 and $723.
+
+**Recoveries miss their targets, and we have not profiled them.** During the kill the nodes used 2.5 cores, and the load one. Each piece still takes a turn at the limit of 1,000 GETs a second, even if it shares its GET, and a survivor has 3,400 partitions with several pieces each.
+15,000 of the requests were GETs of bundles, so the 16 MiB in which those are shared is too small for pieces that are read in no order.
+By the end of the run, after both kills and a snapshot of everything, the bucket's process held 2.1 GB, against 0.4 GB in the steady state. We did not wait to see that fall.
+
+## What is left, in order
+
+1. **Migration** (`migration.rs`), with its three rules and their mutants. A generation need not follow from its term any more.
+2. **Recovery.** Take a GET's turn only for a real GET, have a successor read its sources' bundles once and in order, and have a standby read them while its primary is silent. Then run 250,000 partitions, Tallyfold and a Flink job.
+3. **A scrub.** A piece with one bad copy is read from its twin, but not written again, so a second fault months later loses it. Nor is there a way to give up a slot whose bundle has no sound copy.
+4. **Floors at a founding.** They are dropped, since the placement may be an old copy. So if both copies of a head are gone *and* all nodes are replaced, the bundle before passes for it.
+5. **A copy of a running bucket** may lack part of a chain, and is then refused.
+6. The eight mutants that the simulation misses, and `scripts/mutants` on all.
+7. `stores` asks for each partition by itself. Other members' manifests, staged pieces and shared GETs are in no memory budget. Bundles' requests count for no job.
+8. Nodes that start together seal each other, which takes a start from about 7 s to 10.
+9. Heartbeats still [grow with nodes times stripes](storage-limiter.md#heartbeats-still-grow-with-nodes-times-stripes). Bundles on several buckets have no test in CI.
+10. Delete `tree/manifest/per_partition`, `cluster/bundle_switch`, fences, `Undo` and `SetAside`, and make `Resources::bundles` no option. The oracle reads unpacked manifests through `per_partition`, so it needs another way. Rewrite the repair pages.
