@@ -36,8 +36,9 @@ pub(crate) struct PartitionFacts {
     pub(super) highest_epoch: Epoch,
     /// The manifest in the bucket was restored from a backup.
     pub(super) is_restored: bool,
-    /// The restored manifest's epoch, if it has been replaced by a claim that was on its way at the time.
-    pub(super) epoch_before_late_claim: Option<Epoch>,
+    /// The highest that a primary knows of if it has not met a restore. A backup may bring a higher one,
+    /// and so may a claim that was on its way at the time.
+    pub(super) epoch_before_restore: Option<Epoch>,
     pub(super) restores: Restores,
     /// The last one that was restored.
     pub(crate) backup: Option<Backup>,
@@ -69,7 +70,10 @@ impl PartitionFacts {
     /// The operator has put `saved` back.
     pub(crate) fn restore(&mut self, saved: Manifest) {
         self.restores.note(self.manifest.as_ref(), &saved, self.highest_epoch);
-        (self.manifest, self.is_restored, self.epoch_before_late_claim) = (Some(saved), true, None);
+        let replaced = self.manifest.as_ref().map(|it| it.head.epoch);
+        let before = self.epoch_before_restore.filter(|_| self.is_restored).or(replaced);
+        self.epoch_before_restore = before.map(|before| before.min(saved.head.epoch));
+        (self.manifest, self.is_restored) = (Some(saved), true);
     }
 
     /// A part of a hot set may be reported too, but no row depends on it.

@@ -153,9 +153,9 @@ impl CheckedSession {
         let partition = self.world.plan.partition(&named.store, named.task);
         let mut facts = self.world.facts.of(partition);
         let ((epoch, generation), durable) = (counters(&facts), facts.durable());
-        // A late claim raises the epoch for no open, and the primary that has yet to meet the restore goes on.
+        // A backup or a late claim raises the epoch for no open, and a primary that has yet to meet it goes on.
         let restored =
-            facts.epoch_before_late_claim.filter(|_| facts.restores.is_unknown_to(&self.node));
+            facts.epoch_before_restore.filter(|_| facts.restores.is_unknown_to(&self.node));
         let epoch = restored.map_or(epoch, |restored| restored.max(facts.answered_epoch));
         let calls = facts.node_calls.entry(self.node.id).or_default();
         calls.arrivals += 1;
