@@ -28,6 +28,9 @@ A primary that dies may have committed a file that its standby never heard of. T
 The longest pause came in the second in which the claims after the kill ended, and **no read needed a GET in that second.** The nodes went from 9 cores to 14 or 16, for resent tails, their flushes and 0.5 to 1.1 GB/s of fills.
 The paused tasks waited about 60% of their time inside the node, while the machine was 20% idle. Pauses of 130 to 250 ms came back whenever fills ran. So something in that work holds up the serving threads. We have not found what.
 
+With [the scheduler](scheduler.md) too, at `7c0c9c96`, one more run had 13 GETs that reads waited for, and a read p99 of 12.5 ms. The kill paused tasks for 285 ms, again with no GET.
+The freeze paused them for **354 ms,** in a second that had 12 of those GETs and 108 claims. So reads can still meet a file that is not local. A disk that is too full, or a standby that the floor had passed, would both explain it.
+
 ## A moved task
 
 We counted first, at a scale of 0.06, where three cores are half idle. There a move takes 0.37 s at the median and 0.64 at p99, and every task is on time again in the next second.
@@ -51,6 +54,8 @@ So blindness and rule 1's flushes together cost the nodes about 0.4 s of their u
 | tasks that had their filter within the move's first second | 287 and 160 of 600 |
 
 The last tasks had late reads until 11 to 13 s. That is when the frozen workers wake, so these are probably their stale reads.
+
+At `7c0c9c96`, move p99 was **2.02 s.** Read p99 was 0.9 to 1.6 s for three seconds, and first stayed under 10 ms 18 s after the frozen workers woke. It was 44 ms in the second before the move.
 
 | option | what it would save | built |
 | --- | --- | --- |

@@ -46,3 +46,53 @@ So the family's layout helps RocksDB about as much as it helps us, and it is now
 | `3931d6fc` | 22,000 in each | 22.1, 21.7, 21.7; 23.3, 23.6, 23.7 | **12.9,** 7.4, 7.6 | **over 10,** and twice under | 808 in the second |
 
 What the nodes gained, the workers lost. They are now the larger half, at four times their limit. The machine was 12% idle, and a slow round trip spent over 90% of its time in transit, which here means waiting for a core.
+
+## After the scheduler, row counts and images: `7c0c9c96`
+
+This was another such machine. The seeds were new.
+
+| `peak --scale 0.05` on a disk | payments a core-second | disk reads a payment | bytes written a payment | cores: nodes; workers |
+| --- | --- | --- | --- | --- |
+| the release | 21,666, 20,730, 20,697 | 1.58, 1.60, 1.53 | 802, 744, 820 | 0.79, 0.82, 0.81; 0.38, 0.40, 0.41 |
+| now | 22,179, 19,235, 20,723 | 0.80, 0.84, 0.74 | 962, 1,033, 688 | 0.73, 0.84, 0.75; 0.41, 0.47, 0.47 |
+| now, with Zipf 0.6, once | 13,067 | 1.96 | 1,087 | 1.35; 0.59 |
+
+**That is 1.02, 0.93 and 1.00 times the release: no gain.** The workers take 7 to 19% more than the release's. [payment-cpu](payment-cpu.md) has the profile.
+
+### The full peak, for five minutes
+
+The release was not run for this long, so these do not show whether the tail has changed. The last run was cut to 256 s for lack of time.
+
+| seed | 64217 | 18743 | 77489 | the limit |
+| --- | --- | --- | --- | --- |
+| payments a core-second | 21,629 | 21,299 | 21,944 | 79,000 |
+| µs a payment: nodes; workers | 23.3; 22.9 | 23.8; 23.4 | 22.6; 23.0 | 6.8; 5.8 |
+| disk reads; bytes written, a payment | 0.80; 894 | 0.81; 882 | 0.79; 874 | 0.37; 238 |
+| read p50; p99, ms | 3.1; **101** | 3.1; **11.1** | 2.9; 8.2 | 2.3; 7 to 7.6 |
+| read p99 in the worst 5 s; that of a bare echo | **1,516**; 9.1 | **125**; 4.9 | **14.3**; 3.5 | |
+| the host's share of the CPU in its worst 5 s, % | 1.7 | 1.8 | 0.1 | |
+| the machine, %: computing; kernel; interrupts; idle | 59; 25; 6; 10 | 61; 24; 6; 9 | 59; 24; 6; 11 | |
+| late reads waited for, %: transit; their worker; the node | 56; 30; 14 | 69; 26; 5 | 67; 29; 4 | |
+| the slowest task's lag, s | 2.4 | 0.35 | 0.14 | |
+
+[The benchmark's page](../lab/bench/README.md#where-the-time-went) says how the limits are counted. The stand-ins and the checker take another 5.2 cores. These are the first run's phases, in seconds:
+
+| phase | half | 90% | last | the limit | the machine, %: computing; kernel; idle | why the last was last |
+| --- | --- | --- | --- | --- | --- | --- |
+| loading the state | 66 | 75 | 77 | 68 | 41; 45; 8 | It waited for its worker or for flushes, with 0.7 times the mean state. |
+| checking every row | 13 | 23 | 30 | 12 | 35; 10; 53 | More work: it had 8 times the mean state. |
+
+**The machine is busy, so each part needs less to do.** The job takes 3.7 times its least CPU, half of it in the workers. With a tenth of the cores idle, any burst makes reads wait for one, and the two runs in which the host took some had the worst tails.
+The first run's slowest task was the busiest. It waited 31% of its time in the node, and 9% for a full tail, with a tree at the cap of 12 runs. So that is not mended at full size.
+
+### A hot task, and overload
+
+One run each, with the seed 7121.
+
+| | payments a second | light reads over 10 ms | the slowest task waited for |
+| --- | --- | --- | --- |
+| `hot-task`, on a disk | 85,320 | | the disk 70%, the node 13%, transit 13% |
+| `overload-with-standbys`, on tmpfs | 58,714 | **5.7%** | the node 94%. It read a tenth of its input. |
+| the same with `--node-count 1` | 75,656 | **3.1%** | |
+
+So standbys leave **78%** of the capacity, against a target of 90.
