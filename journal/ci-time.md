@@ -34,4 +34,7 @@ The first runs were on a machine with a load of 100 to 260, which made them a go
 
 From a fresh clone with empty caches, `.ci/run` passed in 1,059 s on 32 cores, beside other builds at a load of 60 to 130. Building took 236 s of that, and the examples' lanes ended last.
 
+Two later runs took 1,098 and 977 s at loads of up to 220, and failed. Both met faults of new code. The first also had one failure that we have not explained: in `kafka_topics_serve_as_changelogs` the only node's lease lapsed.
+That was probably the load. We did not change the test.
+
 **A mistake.** The commit that made the lanes also undid the commit before it, with the two seams for bundles. No test could notice, since that one changed no behaviour. It was made again.
