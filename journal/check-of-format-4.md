@@ -85,9 +85,32 @@ On b69c0211 all 45 checks held: before and after `raise-format`, with both build
 Deferred releases, split reads, cancels and hedges, lean filters, counted rows, young runs, images, the scheduler, both clients' prefetch and bundles were read with no find.
 They were used only as far as the runs above reach them.
 
+## The last two fixes
+
+A second tester, who wrote neither, checked them at 9cc949b0.
+
+**c63acf92, the oracle's epoch after a restore: accepted.** An epoch with which an open was answered still always counts. With the mutant `3-any-epoch-may-write`, the new oracle fails 70 of the first 600 seeds as "stale segment accepted".
+The old one fails the same 70, and seed 469, which is the false alarm. Without the mutant, 469 and the first 100 seeds pass.
+For an epoch that no owner was given, it is a little less strict than "what a primary could know". By reading, it now lets a segment of the last answered epoch or later through in three cases, each until the next write of the manifest:
+
+- The primary has read the copied manifest, with its higher epoch, but has not claimed it. The oracle takes only a claim for having met a restore.
+- Two manifests are copied in with no write between, a lower one and then a higher. The lower counts, even if the primary itself had written a higher epoch for an open that is unanswered.
+- A claim has undone a late write. An earlier primary is then held to the backup's epoch at most, and not to that claim's.
+
+**9cc949b0, the order of a load's buffers: no deadlock was found by reading.** A load that holds any buffer holds that of its next file, so it can go on. One that holds none gets one once no other download for reads holds any.
+What a load waits for between files, which is eviction, takes no such buffer and only tries the lock of a catch-up. A delay remains: while a load works on a file, or a full prefill hands over its rows,
+its next reservation is not polled, and may keep the head of the node's queue. Seed 6000000000023 passes.
+
+| run | faults | commits | owners' reads | external reads | images loaded | prefills | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| no disk, and more state than fits, 100 s | 14 | 15,419 | 319,078 | 10,610 | 1,259 | 214 | none |
+| no disk, tiny trees and standbys, 90 s | 19 | 21,780 | 465,279 | 8,474 | 571 | 205 | none, and no orphan stayed |
+| disks, on nodes with no setting, 90 s | 19 | 40,549 | 551,884 | 11,778 | 0 | 0 | none |
+
+These had a debug build, three nodes and Rust owners, with no bundles and no families. No mutant was aimed at the three cases above, and no run was shown to reach the old deadlock. Why the queue passed over an earlier file is still not traced.
+
 ## Not checked
 
-- 9cc949b0, which came after the last runs. It mends a stall in the loads of images, which these runs did not report.
 - Heavy load, floods, and any promise of speed or fairness. No run had more than three nodes.
 - Flink 1.20, and the State Processor API on the new rows. Nearly all of Streams ran on 4.4.0.
 - `suppress()` with bounds under kills. After its run without transactions, `verify` did not compare 2 of 12 partitions, and nobody looked why.
