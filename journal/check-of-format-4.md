@@ -101,13 +101,13 @@ For an epoch that no owner was given, it is a little less strict than "what a pr
 What a load waits for between files, which is eviction, takes no such buffer and only tries the lock of a catch-up. A delay remains: while a load works on a file, or a full prefill hands over its rows,
 its next reservation is not polled, and may keep the head of the node's queue. Seed 6000000000023 passes.
 
-| run | faults | commits | owners' reads | external reads | images loaded | prefills | violations |
+| run | faults | checks of commits | owners' reads | external reads | images loaded | prefills | violations |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | no disk, and more state than fits, 100 s | 14 | 15,419 | 319,078 | 10,610 | 1,259 | 214 | none |
 | no disk, tiny trees and standbys, 90 s | 19 | 21,780 | 465,279 | 8,474 | 571 | 205 | none, and no orphan stayed |
 | disks, on nodes with no setting, 90 s | 19 | 40,549 | 551,884 | 11,778 | 0 | 0 | none |
 
-These had a debug build, three nodes and Rust owners, with no bundles and no families. No mutant was aimed at the three cases above, and no run was shown to reach the old deadlock. Why the queue passed over an earlier file is still not traced.
+A commit is checked for each of its stores, by its writes and its offset, so there were fewer commits than checks. The runs had a debug build, three nodes and Rust owners, with no bundles and no families. No mutant was aimed at the three cases above, and no run was shown to reach the old deadlock. Why the queue passed over an earlier file is still not traced.
 
 ## Not checked
 
