@@ -37,4 +37,7 @@ From a fresh clone with empty caches, `.ci/run` passed in 1,059 s on 32 cores, b
 Two later runs took 1,098 and 977 s at loads of up to 220, and failed. Both met faults of new code. The first also had one failure that we have not explained: in `kafka_topics_serve_as_changelogs` the only node's lease lapsed.
 That was probably the load. We did not change the test.
 
+On a quieter machine the next run passed in 718 s. The one after it, of the same code, failed three cases of Streams' `ScanTest`: scans of windows and sessions waited for a node 504 to 1,866 times, where under 100 are allowed.
+Their rows were right. Those cases then passed 24 times each in JVMs of their own, so the cause may lie in the node or the JVM that classes share. **It is not found,** and the test is unchanged.
+
 **A mistake.** The commit that made the lanes also undid the commit before it, with the two seams for bundles. No test could notice, since that one changed no behaviour. It was made again.
