@@ -40,4 +40,11 @@ That was probably the load. We did not change the test.
 On a quieter machine the next run passed in 718 s. The one after it, of the same code, failed three cases of Streams' `ScanTest`: scans of windows and sessions waited for a node 504 to 1,866 times, where under 100 are allowed.
 Their rows were right. Those cases then passed 24 times each in JVMs of their own, so the cause may lie in the node or the JVM that classes share. **It is not found,** and the test is unchanged.
 
+A third run of that code failed those three cases again, and two more tests. **Neither is mended.** Both failed runs had nothing to build, so all lanes began at once.
+
+| test | what it found |
+| --- | --- |
+| `no_caller_takes_the_smallest_node_with_a_disk_above_its_memory` | The node reached 132 and 133 MiB, above its limit. It first failed after [the scheduler](scheduler.md) came, so fewer backlog threads have not cured that. |
+| Java's `readsLeaveAPrimaryThatIsMuchSlowerAndReturnWhenItRecovers` | No round of reads went without the slow primary. This was its first failure. |
+
 **A mistake.** The commit that made the lanes also undid the commit before it, with the two seams for bundles. No test could notice, since that one changed no behaviour. It was made again.
