@@ -141,7 +141,9 @@ fn files_under(path: PathBuf) -> Vec<PathBuf> {
 fn folders_import_only_the_layers_listed_above_them() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let text = fs::read_to_string(root.join("ARCHITECTURE.md")).unwrap();
-    assert!(["client", "node", "tree"].iter().all(|name| layers(&text).contains_key(name)));
+    assert!(
+        ["client", "kafka", "node", "tree"].iter().all(|name| layers(&text).contains_key(name))
+    );
     for (name, ranks) in layers(&text) {
         let src = root.join("crates").join(name).join("src");
         for module in ranks.keys().map(|module| src.join(module)) {

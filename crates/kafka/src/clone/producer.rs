@@ -1,0 +1,82 @@
+//! The transactions of `tidemark clone`, and of `export`, which copies rows to a changelog too.
+//!
+//! A command may be paused while another finishes its work, and the job starts. So a command first fences the
+//! others, then looks at what is lacking, and then writes that in a transaction.
+
+use std::sync::Arc;
+
+use rdkafka::TopicPartitionList;
+use rdkafka::consumer::Consumer;
+use rdkafka::producer::{DeliveryFuture, FutureProducer, Producer};
+use tidemark_client::LogError;
+use tidemark_protocol::Name;
+
+use crate::KafkaLog;
+use crate::clone::topics::PlainRecord;
+use crate::connection::blocking_calls::{Disposable, invalid, log_error};
+use crate::log::kafka_log::Topic;
+use crate::positions::producer::batch_bytes;
+
+pub(crate) struct CloneProducer {
+    log: KafkaLog,
+    producer: Arc<Disposable<FutureProducer>>,
+}
+
+impl CloneProducer {
+    /// Fences all earlier ones for `work`, which begins with the clone's name. It may write many rows to the
+    /// `changelogs`.
+    pub(crate) async fn fence(
+        log: &KafkaLog,
+        work: &str,
+        changelogs: &[Topic],
+    ) -> Result<Self, LogError> {
+        let id = format!("{work}-clone");
+        // Rows that do not compress come out a little larger.
+        let batch_bytes = batch_bytes(log, changelogs).await?.div_ceil(2);
+        let producer = log.call(move |shared| {
+            let producer = shared.config.bulk_producer(&id, batch_bytes)?;
+            producer.init_transactions(shared.config.timeout).map_err(log_error)?;
+            Ok(Arc::new(producer))
+        });
+        Ok(Self { producer: producer.await?, log: log.clone() })
+    }
+
+    pub(crate) fn begin(&self) -> Result<(), LogError> {
+        self.producer.begin_transaction().map_err(log_error)
+    }
+
+    pub(crate) fn send(&self, record: PlainRecord<'_>) -> Result<DeliveryFuture, LogError> {
+        self.producer.send_result(record).map_err(|(error, _)| log_error(error))
+    }
+
+    pub(crate) async fn send_offsets(
+        &self,
+        group: &Name,
+        offsets: TopicPartitionList,
+    ) -> Result<(), LogError> {
+        let (producer, group) = (self.producer.clone(), self.log.shared.group(group.as_str())?);
+        let send = self.log.call(move |shared| {
+            let group =
+                group.group_metadata().ok_or_else(|| invalid("the group has no metadata"))?;
+            let sent =
+                producer.send_offsets_to_transaction(&offsets, &group, shared.config.timeout);
+            sent.map_err(log_error)
+        });
+        send.await
+    }
+
+    pub(crate) async fn abort(&self) -> Result<(), LogError> {
+        let producer = self.producer.clone();
+        self.log
+            .call(move |it| producer.abort_transaction(it.config.timeout).map_err(log_error))
+            .await
+    }
+
+    /// Fails unless every record was written.
+    pub(crate) async fn commit(&self) -> Result<(), LogError> {
+        let producer = self.producer.clone();
+        self.log
+            .call(move |it| producer.commit_transaction(it.config.timeout).map_err(log_error))
+            .await
+    }
+}
