@@ -54,6 +54,11 @@ impl Source {
         Self { author, ..Self::default() }
     }
 
+    /// The same, with a floor.
+    pub fn with_floor(author: Author, floor: u64) -> Self {
+        Self { floor, ..Self::new(author) }
+    }
+
     /// Whether it is a source of that slot.
     pub fn has(&self, slot: u32) -> bool {
         self.slots.get(slot as usize / 8).is_some_and(|byte| byte >> (slot % 8) & 1 == 1)

@@ -5,6 +5,7 @@
 //! lease out as for any death, and so take over only once every former primary has stopped.
 
 use futures::future::try_join_all;
+use tidemark_bundle::Source;
 use tidemark_env::Env;
 use tidemark_protocol::Format;
 use tidemark_storage::{Error, Storage, Swap, Tag};
@@ -16,6 +17,7 @@ use crate::format_version::marked_format;
 use crate::lease::{self, Lease, MemberId};
 use crate::overlapping_retry::if_found;
 use crate::placement::{self, MemberEntry, Placement, Slot};
+use crate::sources::floors;
 
 /// What is stored as the placement.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -94,8 +96,11 @@ impl Loss {
 pub(crate) fn reset_placement<'a>(
     env: &Env,
     config: &Config,
-    leases: impl Iterator<Item = (MemberId, &'a Lease)>,
+    leases: impl Iterator<Item = (MemberId, &'a Lease)> + Clone,
 ) -> Placement {
+    // Those leases are deleted once they are barred, and the founder needs their floors.
+    let floors = floors(&Placement::default(), leases.clone());
+    let sources = floors.into_iter().map(|(author, floor)| Source::with_floor(author, floor));
     let (mut seen, mut longest) = (0, config.lease);
     for (id, lease) in leases {
         seen = seen.max(lease.acted_on).max(id.born);
@@ -109,7 +114,8 @@ pub(crate) fn reset_placement<'a>(
     };
     let slots = vec![Slot { since: version, ..Slot::default() }; config.slots as usize];
     let (nonce, members) = (env.random(), vec![nobody]);
-    Placement { version, nonce, admits_from: version, members, slots, ..Placement::default() }
+    let (admits_from, sources) = (version, sources.collect());
+    Placement { version, nonce, admits_from, members, slots, sources, ..Placement::default() }
 }
 
 async fn members(storage: &Storage) -> Result<Vec<MemberId>, Error> {

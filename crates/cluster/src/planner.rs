@@ -214,7 +214,7 @@ impl<'a> Planner<'a> {
         let next = plan(present, &reports, config.slots, &mut self.history, env.now());
         let next = match is_own {
             true => self.shared.succeed(present, next, &reports).await?,
-            false => self.shared.found(next?).await?,
+            false => self.shared.found(present, next?, &reports).await?,
         };
         // A node's bucket never changes, so the id that it has had is still this bucket's alone.
         let cluster = state.read().cluster.filter(|&id| id != 0);

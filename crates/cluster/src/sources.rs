@@ -1,10 +1,11 @@
 //! Each slot's *sources*: the earlier primaries whose bundles its present one may need. No I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_bundle::{Assignment, Author, Head, Roster, Source};
 
 use crate::constants::TERM_GAP;
+use crate::lease::{Lease, MemberId};
 use crate::placement::{Placement, Slot};
 use crate::plan::Reports;
 
@@ -43,16 +44,44 @@ pub(crate) fn next_sources(present: &Placement, slots: &[Slot], reports: &Report
     sources.into_values().filter(|source| !source.is_empty()).collect()
 }
 
-/// `next`, which founds a cluster, for a bucket in which these members have bundles, and have been sealed. The placement
-/// before it may have been lost or an old copy, so it goes by nothing that that said.
-pub(crate) fn rebuilt(mut next: Placement, heads: &BTreeMap<Author, Option<Head>>) -> Placement {
+/// The last bundle that each member is known to have confirmed, by `present` and by their leases.
+pub(crate) fn floors<'a>(
+    present: &Placement,
+    leases: impl Iterator<Item = (MemberId, &'a Lease)>,
+) -> BTreeMap<Author, u64> {
+    let leased = leases.map(|(id, lease)| (id.into(), lease.last_bundle));
+    let known = present.sources.iter().map(|it| (it.author, it.floor)).chain(leased);
+    // In rising order, so that the highest stays.
+    BTreeSet::from_iter(known).into_iter().filter(|&(_, floor)| floor > 0).collect()
+}
+
+/// `next`, which founds a cluster, for a bucket in which these members have had bundles, and have been sealed. `present`
+/// may be an old copy, or stand for a lost placement, so it only helps to tell whose `floors` still hold.
+pub(crate) fn rebuilt(
+    (present, mut next): (&Placement, Placement),
+    heads: &BTreeMap<Author, Option<Head>>,
+    floors: &BTreeMap<Author, u64>,
+) -> Placement {
     let indexes = || heads.values().flatten().map(|head| &head.index);
     // A partition is where its slot is, so their number can never change.
     let count = indexes().map(|index| index.slot_count as usize).max().filter(|&count| count > 0);
     next.slots =
         next.slots.iter().copied().cycle().take(count.unwrap_or(next.slots.len())).collect();
     // `Relist`.
-    next.sources = heads.keys().map(|&author| source_of_all(author, &next)).collect();
+    let needed = needed_slots(present, heads);
+    let source = |(&author, head): (&Author, &Option<Head>)| {
+        let mut source = source_of_all(author, &next);
+        // `Floor`. The bundles of a member that no slot needs may have been deleted by right.
+        if let Some((slots, &floor)) = needed.get(&author).zip(floors.get(&author)) {
+            // Its last bundles are lost. No slot that has never needed them is refused for that.
+            if head.as_ref().is_none_or(|head| head.number < floor) {
+                source = slots.clone();
+            }
+            source.floor = floor;
+        }
+        source
+    };
+    next.sources = heads.iter().map(source).collect();
     // `TermAboveBirths` and `TermGap`: a bundle with a higher term may have yet to land.
     let terms = indexes().flat_map(|index| index.terms.values().copied());
     if let Some(highest) = terms.chain(heads.keys().map(|author| author.born)).max() {
@@ -63,6 +92,33 @@ pub(crate) fn rebuilt(mut next: Placement, heads: &BTreeMap<Author, Option<Head>
         (slot.since, slot.moving) = (next.version, None);
     }
     next
+}
+
+/// The slots whose last commit each member may have. No planner can have deleted the bundles of such a member.
+fn needed_slots(
+    present: &Placement,
+    heads: &BTreeMap<Author, Option<Head>>,
+) -> BTreeMap<Author, Source> {
+    let mut highest = BTreeMap::<u32, (u64, Author)>::new();
+    for (&author, head) in heads {
+        for (&slot, &term) in head.iter().flat_map(|head| &head.index.terms) {
+            let known = highest.entry(slot).or_insert((term, author));
+            *known = (term, author).max(*known);
+        }
+    }
+    let mut needed = BTreeMap::new();
+    let mut add =
+        |author, slot| needed.entry(author).or_insert_with(|| Source::new(author)).add(slot);
+    highest.iter().for_each(|(&slot, &(_, author))| add(author, slot));
+    for (number, slot) in (0..).zip(&present.slots) {
+        // No head shows its term, so its primary's claim is lost, or was never made.
+        if highest.get(&number).is_none_or(|&(term, _)| term < slot.since) {
+            let sources = present.sources.iter().filter(|it| it.has(number)).map(|it| it.author);
+            let primary = present.members[slot.primary as usize].id.into();
+            sources.chain([primary]).for_each(|author| add(author, number));
+        }
+    }
+    needed
 }
 
 pub(crate) fn source_of_all(author: Author, placement: &Placement) -> Source {

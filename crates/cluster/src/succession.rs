@@ -14,7 +14,7 @@ use crate::lease::MemberId;
 use crate::overlapping_retry::retry_until_available;
 use crate::placement::Placement;
 use crate::plan::Reports;
-use crate::sources::{next_sources, rebuilt, source_of_all};
+use crate::sources::{floors, next_sources, rebuilt, source_of_all};
 
 impl Shared {
     /// Lets the node's bundles read the placement.
@@ -62,8 +62,14 @@ impl Shared {
         Some(Placement { sources, ..next })
     }
 
-    /// What is `planned` to found a cluster, with all that the bucket has. `None` if that cannot be read yet.
-    pub async fn found(&self, planned: Placement) -> Option<Placement> {
+    /// What is `planned` to found a cluster in place of `present`, with all that the bucket has. `None` if that cannot
+    /// be read yet.
+    pub async fn found(
+        &self,
+        present: &Placement,
+        planned: Placement,
+        reports: &Reports<'_>,
+    ) -> Option<Placement> {
         let (env, lease, uses_bundles) = (&self.env, self.config.lease, self.bundles.is_some());
         let look = || objects_show_bundles(&self.storage, uses_bundles);
         let is_as_before = planned.cluster != 0 && planned.uses_bundles == uses_bundles;
@@ -83,12 +89,16 @@ impl Shared {
             self.seal(author).await;
             head_of(env, storage, author).await.map(|head| Some((author, head)))
         };
-        let heads =
-            async { try_join_all(authors(storage).await?.into_iter().map(seal_and_read)).await };
+        let floors = floors(present, reports.iter().map(|(&id, report)| (id, report.lease)));
+        let heads = async {
+            let mut authors = authors(storage).await?;
+            authors.extend(floors.keys());
+            try_join_all(authors.into_iter().map(seal_and_read)).await
+        };
         let heads =
             heads.await.inspect_err(|error| tracing::error!(%error, "cannot found the cluster"));
         let heads = BTreeMap::from_iter(heads.ok()?.into_iter().flatten());
-        let mut next = rebuilt(Placement { uses_bundles, ..planned }, &heads);
+        let mut next = rebuilt((present, Placement { uses_bundles, ..planned }), &heads, &floors);
         // Its members were born before the gap. So until they have bundles, the name of one who never joins tells the
         // next founder of their terms.
         if !heads.is_empty() {

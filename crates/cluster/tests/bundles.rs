@@ -4,12 +4,14 @@
 #[path = "world/bucket.rs"]
 mod bucket;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tidemark_bundle::{Author, BundleId, Bundles, SEALS};
+use tidemark_bundle::{Author, BundleId, Bundles, Error, SEALS};
 use tidemark_cluster::{Config, Host, Member, ProbeOutcome, TaskReport, uses_bundles};
 use tidemark_env::Env;
 use tidemark_protocol::wire::Probe;
@@ -74,6 +76,28 @@ impl World {
         (version, member.primary_slots().len())
     }
 
+    /// The same, but it commits each of the `manifests` in a bundle of its own. Gives the one that it has found.
+    async fn run_writer(&self, manifests: &[&'static str]) -> Result<Option<Bytes>, Error> {
+        let (member, bundles) = self.start(4, true);
+        self.env.timeout(Duration::from_secs(60), member.joined()).await.unwrap();
+        let (bundles, partition) = (bundles.unwrap(), "job/store/0".parse().unwrap());
+        let commit = async {
+            let (claim, entry) = bundles.claim(&partition).await?;
+            for &manifest in manifests {
+                claim.commit(manifest.into(), [].into(), [].into())?.confirmed().await?;
+            }
+            Ok(entry.map(|it| it.manifest.clone()))
+        };
+        let found = commit.await;
+        self.env.sleep(Duration::from_secs(2)).await;
+        bundles.stop();
+        found
+    }
+
+    fn bundles(&self) -> BTreeSet<BundleId> {
+        self.paths().iter().filter_map(|path| Some(BundleId::of_path(path)?.0)).collect()
+    }
+
     fn remove(&self, is_removed: impl Fn(&str) -> bool) {
         self.store.lock().objects.retain(|path, _| !is_removed(path));
     }
@@ -132,5 +156,46 @@ async fn a_node_joins_no_cluster_that_was_founded_the_other_way() {
         world.env.sleep(Duration::from_secs(30)).await;
         assert!(!other.is_admitted());
         assert_eq!(uses_bundles(&world.storage(), !has_bundles).await, Ok(has_bundles));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_founder_takes_no_earlier_bundle_for_a_head_that_has_lost_both_copies() {
+    for (loses_all, loses_placement) in [(false, false), (true, false), (false, true)] {
+        let world = World::new();
+        world.run_writer(&["first", "last"]).await.unwrap();
+        let (head, before) = (world.bundles().pop_last(), world.store.lock().objects.clone());
+        world.remove(|path| {
+            BundleId::of_path(path).is_some_and(|(id, _)| loses_all || Some(id) == head)
+                || loses_placement && path == "cluster/placement"
+        });
+        for _ in 0..2 {
+            let found = world.run_writer(&[]).await;
+            let name = head.unwrap().path(&world.storage(), 0);
+            assert!(
+                matches!(&found, Err(Error::Corrupt { object, .. }) if *object == name),
+                "{found:?}"
+            );
+        }
+        let twins = before.into_iter().filter(|(path, _)| path.starts_with("twins/"));
+        world.store.lock().objects.extend(twins);
+        assert_eq!(world.run_writer(&[]).await, Ok(Some("last".into())));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_copy_of_the_placement_and_the_leases_asks_for_no_bundle_that_was_deleted_since() {
+    for has_late_put in [false, true] {
+        let world = World::new();
+        world.run_writer(&["first", "second"]).await.unwrap();
+        let (dead, mut old) = (world.bundles(), world.store.lock().objects.clone());
+        world.run_writer(&["last"]).await.unwrap();
+        world.run_founder(4, 100).await;
+        assert!(world.bundles().is_disjoint(&dead));
+        world.remove(|path| path.starts_with("cluster/"));
+        let is_late = |path: &str| BundleId::of_path(path).is_some_and(|(id, _)| id.number == 1);
+        old.retain(|path, _| path.starts_with("cluster/") || has_late_put && is_late(path));
+        world.store.lock().objects.extend(old);
+        assert_eq!(world.run_writer(&[]).await, Ok(Some("last".into())));
     }
 }
