@@ -44,7 +44,7 @@ A third run of that code failed those three cases again, and two more tests. **N
 
 | test | what it found |
 | --- | --- |
-| `no_caller_takes_the_smallest_node_with_a_disk_above_its_memory` | The node reached 132 and 133 MiB, above its limit. It first failed after [the scheduler](scheduler.md) came, so fewer backlog threads have not cured that. |
+| `no_caller_takes_the_smallest_node_with_a_disk_above_its_memory` | The node reached 132 and 133 MiB, above its limit. It first failed after the scheduler came. **Later** [the cause was found and mended](scheduler.md#answers-that-nothing-counted). |
 | Java's `readsLeaveAPrimaryThatIsMuchSlowerAndReturnWhenItRecovers` | No round of reads went without the slow primary. This was its first failure. |
 
 **A mistake.** The commit that made the lanes also undid the commit before it, with the two seams for bundles. No test could notice, since that one changed no behaviour. It was made again.

@@ -25,7 +25,7 @@ Each figure is one run. "Before" is `3931d6fc`. No answer was wrong in any.
 - **A read's cost** is known before it runs: its lookups, and a sixteenth of the rows that its ranges may give.
 - **A task's share** is four times what each of its job's waiting tasks gets. So it needs no estimate of the node's capacity, and while no read waits it costs one atomic load.
 - **The backlog has two slots for each thread,** and eight at least. A read that waits for one holds only its request. One that needs object storage gives its slot back.
-- **It has one thread for each 64 MiB of memory,** and no more than `--threads`. With 24 of them, a node of 128 MiB reached 137 in a test. Their spare buffers are the likely cause.
+- **It has one thread for each 64 MiB of memory,** and no more than `--threads`. That bounds the answers that [wait for their connections](#answers-that-nothing-counted).
 - **A backlog leaves a quarter** of the disk's queue and of the lookups' memory to light reads, which also pass its waiters.
 - **The backlog yields its core** after each 0.5 ms, but only once more tasks wait than it has threads, or in a flood.
 - **A stream is stopped only by a flood:** when its task has 4,096 lookups waiting, or its job a 32nd of the memory.
@@ -119,6 +119,19 @@ With the floods' own threads on the node's cores too, large requests were served
 While each stopped stream kept one read in the queue, it was 248 ms and 23 MB. The rest is not explained.
 
 The delay is close to [an option that was once dropped](noisy-job.md#not-kept). That stalled the next segment, and this holds back only a refusal that has been decided.
+
+## Answers that nothing counted
+
+With 32 cores visible on a busy machine, the siege took a node of 128 MiB to as much as 137. **Two wrong guesses:** the spare buffers of 24 backlog threads, and messages that 24 serving threads decode at once.
+All 119 stacks had 4 MiB. A count of live allocations by size, printed at each new peak, showed five to seven rows of 8 MiB, while loans covered one.
+
+A read gave its loans back on the backlog's thread, and its stream counted the reply only when that connection next ran. A flood delayed that for seconds. Meanwhile one more read overdrew the ledger every 500 ms.
+Before the scheduler both steps were in one poll. Now a read keeps its slot and its loans until its connection has taken the answer.
+
+| the highest resident size, MiB, with six sieges at once | over gRPC | over frames |
+| --- | --- | --- |
+| before | **132,** 126, 118, **130,** 127, 121 | 115, 109, 109, **130,** 112, 107 |
+| after | 108 to 111 in six | 107 to 111 in six |
 
 ## What it did not replace
 

@@ -80,14 +80,22 @@ impl Session {
         let times = [self.arrival.lock().unwrap_or(began), began];
         let request = read.request()?;
         if node.reader.scheduler.is_light(&request, node.reader.miss_limiter.has_room()) {
-            return self.run(&node, (&read, &request), Slot::default(), times).await;
+            let found = &mut Found::default();
+            return self.run(&node, (&read, &request), (Slot::default(), found), times).await;
         }
         let slot = node.reader.scheduler.queue(&self.gate, &request);
         let (env, account) = (node.env.clone(), node.forest.cpu_account(request.job));
         let gives_way = slot.gives_way();
         drop(request);
-        let run = async move { self.run(&node, (&read, &read.request()?), slot, times).await };
-        env.spawn_on(Pool::Backlog, in_turns(env.clone(), (account, gives_way), run)).await
+        let run = async move {
+            let mut found = Found::default();
+            let answer =
+                self.run(&node, (&read, &read.request()?), (slot, &mut found), times).await;
+            // Nothing else counts the answer until this connection next runs, which may be after many more.
+            answer.map(|answer| (answer, found))
+        };
+        let run = in_turns(env.clone(), (account, gives_way), run);
+        Ok(env.spawn_on(Pool::Backlog, run).await?.0)
     }
 
     /// Times reads from their `arrival`. One that may wait for an offset would distort the figures.
@@ -95,11 +103,10 @@ impl Session {
         &self,
         node: &Handlers,
         (read, request): (&R, &ReadRequest<'_>),
-        slot: Slot,
+        (slot, found): (Slot, &mut Found),
         [arrival, began]: [Instant; 2],
     ) -> Result<R::Answer, Refusal> {
-        let mut found = Found::default();
-        let outcome = node.reader.read((&self.views, slot, began), request, &mut found).await;
+        let outcome = node.reader.read((&self.views, slot, began), request, found).await;
         found.count_bytes();
         let is_sample = self.reads.add(1).is_multiple_of(Activity::READS_PER_TIMED);
         let took = began + found.took - arrival;
@@ -107,7 +114,7 @@ impl Session {
             node.history.read_times.note(request.job, took, is_sample);
         }
         outcome?;
-        read.answer(&mut found, &self.views, &node.reader.view_quota)
+        read.answer(found, &self.views, &node.reader.view_quota)
     }
 
     fn answer_relayed(self: Arc<Self>, node: &Handlers, relay: wire::Relay) -> PendingReply {

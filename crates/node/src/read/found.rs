@@ -11,12 +11,14 @@ use tidemark_tree::ReadOutput;
 
 use super::request::{PerStore, ReadRequest};
 use super::source::Source;
-use super::{StreamViews, ViewQuota};
+use super::{Slot, StreamViews, ViewQuota};
 
+/// It holds the read's slot and its loans, which stand for the answer until the stream has counted that.
 #[derive(Default)]
 pub(crate) struct Found {
     pub(super) sources: PerStore<Source>,
     pub(super) output: ReadOutput,
+    pub(super) slot: Slot,
     pub took: Duration,
 }
 
@@ -64,7 +66,7 @@ impl Read for wire::Read {
         views: &Arc<StreamViews>,
         quota: &Arc<ViewQuota>,
     ) -> Result<wire::Answers, Refusal> {
-        std::mem::take(found).into_wire(self, views, quota)
+        found.take_wire(self, views, quota)
     }
 }
 
@@ -84,8 +86,8 @@ impl Found {
 
     /// The answer to `read`. It pins the source of each partial answer, for callers that want the rest at
     /// the same offset.
-    fn into_wire(
-        self,
+    fn take_wire(
+        &mut self,
         read: &wire::Read,
         views: &Arc<StreamViews>,
         quota: &Arc<ViewQuota>,
@@ -99,11 +101,13 @@ impl Found {
         };
         let NodeTimes { node_us, disk_us, storage_us } = self.times();
         let mut stores: Vec<_> = read.stores.iter().zip(&self.sources).map(answer).collect();
-        let mut results = self.output.finish().into();
+        let mut results = Vec::from(self.output.take_results()).into();
         if read.queries.is_empty() {
             read.list_results(&std::mem::take(&mut results), &mut stores);
         }
-        for ((store, source), answer) in read.stores.iter().zip(self.sources).zip(&mut stores) {
+        for ((store, source), answer) in
+            read.stores.iter().zip(self.sources.drain(..)).zip(&mut stores)
+        {
             if store.pin && store.view == 0 && (store.more_keys || !is_complete(store, answer)) {
                 let partition = PartitionId::new(&read.job, &store.store, read.task)?;
                 answer.view = views.pin(quota, partition, source)?;
