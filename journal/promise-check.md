@@ -66,7 +66,7 @@ hot set for recent while few bytes of runs have come after it, and then replaces
 had got an eighth of a core, and the nodes were nearly idle. With more CPU it took 38 s, and 40 s on nodes of `c677d2f`. We put that down to the machine.
 
 **An old node was not admitted again in the middle of an upgrade** (seed 1667446272). The last node of `e916ed7` was paused and lost its lease, and the two new ones
-gave the cluster an id. It then stayed out until it was upgraded, [as documented](../docs/configuration.md#formats-and-upgrades), and the run failed for waiting on it. The job had no violation.
+gave the cluster an id. It then stayed out until it was upgraded, [as documented](../docs/upgrading.md), and the run failed for waiting on it. The job had no violation.
 
 Two more failures were the checks' own. The case that moves a task kills a node, and then reported that node's death. And the new case for P108
 started a node with no `--advertise`, which was refused for that reason. It passed once that was given.

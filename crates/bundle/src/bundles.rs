@@ -17,6 +17,7 @@ use crate::entry::{Entries, Entry};
 use crate::error::Error;
 use crate::folder::authors;
 use crate::ledger::{Ledger, Report};
+use crate::migration::OldManifests;
 use crate::mirror::{Mirror, Mirrors, last_holder};
 use crate::names::Author;
 use crate::piece::Piece;
@@ -42,6 +43,7 @@ struct Shared {
     /// The writer's is never older, since both change under this lock.
     roster: Mutex<Arc<Roster>>,
     refresh_roster: OnceLock<RefreshRoster>,
+    old: Arc<OnceLock<Box<dyn OldManifests>>>,
     roster_reads: SingleFlight<bool>,
     writer: Mutex<Option<Arc<Writer>>>,
     writing: Mutex<Option<Spawned<()>>>,
@@ -64,6 +66,8 @@ pub struct Found {
 struct Slots {
     entries: BTreeMap<u32, Arc<Entries>>,
     is_in_doubt: bool,
+    /// No bundle has one of them.
+    is_unclaimed: bool,
 }
 
 impl Bundles {
@@ -91,6 +95,7 @@ impl Bundles {
             windows,
             roster: Mutex::default(),
             refresh_roster: OnceLock::new(),
+            old: Arc::default(),
             roster_reads: SingleFlight::default(),
             writer: Mutex::default(),
             writing: Mutex::default(),
@@ -101,6 +106,16 @@ impl Bundles {
     /// Gives it the way to read the placement.
     pub fn connect(&self, refresh: RefreshRoster) {
         self.0.refresh_roster.get_or_init(|| refresh);
+    }
+
+    /// Gives it the way to the manifests of earlier formats.
+    pub fn connect_old(&self, old: Box<dyn OldManifests>) {
+        self.0.old.get_or_init(|| old);
+    }
+
+    /// Whether the bucket has had an earlier format, by the last placement that it was given.
+    pub fn is_migrated(&self) -> bool {
+        self.0.roster.lock().is_migrated
     }
 
     /// Takes the newest placement. A slot that it releases takes no commit after this call.
@@ -117,7 +132,9 @@ impl Bundles {
             (Arc::new(Writer::new(env.clone(), storage.clone(), author)), self.0.roster.lock());
         writer.follow(roster.clone());
         let (own, mirrors, windows) = (writer.clone(), mirrors.clone(), windows.clone());
-        let task = env.spawn_on(Pool::Storage, async move { own.run(&mirrors, &windows).await });
+        let old = self.0.old.clone();
+        let task =
+            env.spawn_on(Pool::Storage, async move { own.run(&mirrors, &windows, &old).await });
         self.stop();
         *self.0.writer.lock() = Some(writer);
         *self.0.writing.lock() = Some(task);
@@ -175,6 +192,13 @@ impl Bundles {
         if self.0.is_tool {
             let slots =
                 self.read_as_tool(|count| Vec::from_iter(slot_of(&partition.task, count))).await?;
+            let old = self.0.old.get().filter(|_| slots.is_unclaimed || slots.entries.is_empty());
+            if let Some(old) = old
+                && old.list().await?.contains(partition)
+            {
+                let why = "the partition has an earlier format, and no node has migrated it yet";
+                return Err(Error::Unavailable(why.into()));
+            }
             let entry = slots.entries.values().find_map(|entries| entries.get(partition).cloned());
             return Ok(Found { entry, is_in_doubt: slots.is_in_doubt });
         }
@@ -330,7 +354,7 @@ impl Bundles {
             return Err(Error::Unavailable("the placement is changing, or cannot be read".into()));
         }
         let found = Slots::of(&mirrors?, slots, |mirror| mirror.head <= floors[&mirror.author])?;
-        match found.is_in_doubt {
+        match found.is_in_doubt || found.is_unclaimed && roster.is_migrated {
             true => {
                 Err(Error::Unavailable("the slot's next primary has yet to take it over".into()))
             }
@@ -357,6 +381,7 @@ impl Slots {
         let mut found = Self::default();
         for &slot in slots {
             let last = last_holder(mirrors, slot).map(|(_, mirror)| mirror);
+            found.is_unclaimed |= last.is_none();
             found.is_in_doubt |= last.is_some_and(|it| !it.is_confirmed && !was_confirmed(it));
             found
                 .entries

@@ -160,10 +160,15 @@ impl Ledger {
         self.slots.get(&slot).map(|held| held.term)
     }
 
+    /// Whether the placement still gives it the slot for that term.
+    pub fn is_given(&self, slot: u32, term: u64) -> bool {
+        let given = self.roster.slots.get(slot as usize).filter(|it| !it.is_releasing);
+        given.is_some_and(|it| (it.primary, it.term) == (self.author, term))
+    }
+
     /// Starts the slot's `term` from these `entries`, or else from what it has itself. Its next bundle has all of them.
     pub fn load(&mut self, slot: u32, term: u64, entries: Option<&Entries>) {
-        let given = self.roster.slots.get(slot as usize).filter(|it| !it.is_releasing);
-        if given.is_none_or(|it| (it.primary, it.term) != (self.author, term)) {
+        if !self.is_given(slot, term) {
             return;
         }
         let own = self.slots.remove(&slot).map(|held| held.records).unwrap_or_default();

@@ -12,6 +12,7 @@
 //! - `retry`, `seal`, `folder`: requests about one member's objects.
 //! - `mirror`, `windows`: what has been read of other members' bundles.
 //! - `retention`, `ledger`: the writer's decisions, without I/O.
+//! - `migration`: the slots whose manifests are still those of an earlier format.
 //! - `writer`: the loops that commit, take slots over, copy pieces and delete.
 //! - `bundles`: a node's handle.
 //!
@@ -24,6 +25,7 @@ mod error;
 mod folder;
 mod index;
 mod ledger;
+mod migration;
 mod mirror;
 mod names;
 mod piece;
@@ -40,6 +42,7 @@ pub use crate::error::Error;
 pub use crate::folder::{Head, authors, head_of, paths_of, register};
 pub use crate::index::{Index, StoredPiece};
 pub use crate::ledger::Report;
+pub use crate::migration::OldManifests;
 pub use crate::names::{Author, BundleId, FOLDERS, SEALS};
 pub use crate::piece::{Piece, Place};
 pub use crate::roster::{Assignment, MAX_SLOTS, Roster, Source, slot_of};

@@ -21,6 +21,8 @@ pub struct Roster {
     pub slots: Vec<Assignment>,
     /// Each member at most once.
     pub sources: Vec<Source>,
+    /// The bucket has had an earlier format, so a slot that no bundle has may have partitions all the same.
+    pub is_migrated: bool,
 }
 
 /// A slot's primary.

@@ -1,7 +1,7 @@
 //! One member's loops: it commits bundles, takes slots over, copies pieces, and deletes what it no longer needs.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::future::{join, join_all, join3};
@@ -17,10 +17,11 @@ use crate::constants::{
     BACKOFF, COMMIT_BURST, COMMIT_INTERVAL, COPIES_AT_ONCE, COPY_RETRY, GATHERING,
     HURRIED_INTERVAL, LATE_PUT_LISTINGS, SEAL_CHECK_INTERVAL, TIDY_INTERVAL,
 };
-use crate::entry::{Entry, FileId};
+use crate::entry::{Entries, Entry, FileId};
 use crate::error::Error;
 use crate::folder::Folder;
 use crate::ledger::{Ledger, Move, Ticket, Upload};
+use crate::migration::{OldManifests, migrate};
 use crate::mirror::{Mirror, Mirrors, last_holder};
 use crate::names::{Author, BundleId};
 use crate::piece::Piece;
@@ -28,6 +29,9 @@ use crate::retry::hedged;
 use crate::roster::Roster;
 use crate::seal::is_sealed;
 use crate::windows::Windows;
+
+/// It is set before the member is given a slot.
+type Old<'a> = &'a OnceLock<Box<dyn OldManifests>>;
 
 pub(crate) struct Writer {
     env: Env,
@@ -99,12 +103,12 @@ impl Writer {
     }
 
     /// Ends once it finds its seal.
-    pub async fn run(&self, mirrors: &Mirrors, windows: &Windows) {
+    pub async fn run(&self, mirrors: &Mirrors, windows: &Windows, old: Old<'_>) {
         let wasteful = Mutex::default();
         tokio::select! {
             biased;
             () = self.commit_loop() => tracing::warn!(member = %self.author, "this member has been sealed"),
-            _ = join3(self.load_loop(mirrors), self.copy_loop(windows, &wasteful), self.tidy_loop(&wasteful)) => {}
+            _ = join3(self.load_loop(mirrors, old), self.copy_loop(windows, &wasteful), self.tidy_loop(&wasteful)) => {}
         }
         // `KeepInDoubt`: a successor may have taken its last bundle over, so it deletes nothing.
         self.stop();
@@ -209,7 +213,7 @@ impl Writer {
         true
     }
 
-    async fn load_loop(&self, mirrors: &Mirrors) {
+    async fn load_loop(&self, mirrors: &Mirrors, old: Old<'_>) {
         let mut backoff = Backoff::new(BACKOFF[0], BACKOFF[1]);
         loop {
             let (roster, unloaded) = {
@@ -219,20 +223,30 @@ impl Writer {
             if unloaded.is_empty() {
                 backoff.reset();
                 self.assigned.notified().await;
-            } else if !self.load(mirrors, &roster, unloaded).await {
+                continue;
+            }
+            let (is_loaded, unmigrated) = self.load(mirrors, &roster, unloaded).await;
+            if !(self.migrate(old, &roster, unmigrated).await && is_loaded) {
                 backoff.wait(&self.env).await;
             }
         }
     }
 
-    /// Reads the sources of some slots, each once. False if any slot is left.
-    async fn load(&self, mirrors: &Mirrors, roster: &Roster, slots: Vec<(u32, u64)>) -> bool {
+    /// Reads the sources of some slots, each once. False if any could not be read. Also gives the slots that have yet to
+    /// be migrated.
+    async fn load(
+        &self,
+        mirrors: &Mirrors,
+        roster: &Roster,
+        slots: Vec<(u32, u64)>,
+    ) -> (bool, BTreeMap<u32, u64>) {
         let sources = roster.sources.iter().filter(|source| {
             source.author != self.author && slots.iter().any(|&(slot, _)| source.has(slot))
         });
         let reads = sources.map(async |it| (it.author, mirrors.fresh(it.author, it.floor).await));
         let read = BTreeMap::from_iter(join_all(reads).await);
         let (mut ledger, mut is_done) = (self.ledger.lock(), true);
+        let mut unmigrated = BTreeMap::new();
         for (slot, term) in slots {
             let sources = roster.sources_of(slot).filter_map(|source| read.get(&source.author));
             let sources: Result<Vec<Arc<Mirror>>, _> = sources.cloned().collect();
@@ -243,6 +257,10 @@ impl Writer {
             });
             is_done &= entries.is_ok();
             match entries {
+                // `BundlesWin`.
+                Ok(None) if roster.is_migrated && ledger.term_of(slot).is_none() => {
+                    unmigrated.insert(slot, term);
+                }
                 Ok(entries) => ledger.load(slot, term, entries.as_deref()),
                 Err(error @ Error::Corrupt { .. }) => {
                     if ledger.refused.is_empty() {
@@ -253,12 +271,32 @@ impl Writer {
                 Err(_) => {}
             }
         }
+        self.announce_loads();
+        (is_done, unmigrated)
+    }
+
+    /// Takes the slots' terms. False if any slot is left.
+    async fn migrate(&self, old: Old<'_>, roster: &Roster, terms: BTreeMap<u32, u64>) -> bool {
+        if terms.is_empty() {
+            return true;
+        }
+        let old = old.get().expect("a node's trees have been connected");
+        let is_wanted = |slot| self.ledger.lock().is_given(slot, terms[&slot]);
+        let load = |slot, entries: &Entries| {
+            self.ledger.lock().load(slot, terms[&slot], Some(entries));
+            self.announce_loads();
+        };
+        let slots = (terms.keys().copied(), roster.slots.len());
+        let outcome = migrate(&**old, slots, is_wanted, load).await;
+        outcome.inspect_err(|error| tracing::warn!(%error, "the migration is held up")).is_ok()
+    }
+
+    fn announce_loads(&self) {
         // Their tasks wait for the claims of the slots, and then of the partitions.
         self.hurry();
         self.wanted.notify_one();
         self.loaded.notify_one();
         self.progress.notify_waiters();
-        is_done
     }
 
     async fn copy_loop(&self, windows: &Windows, wasteful: &Mutex<BTreeSet<u64>>) {

@@ -13,20 +13,22 @@ use crate::placement::{self, Placement};
 /// Whether the nodes on `storage` commit in bundles. A bucket without a cluster gets them if they `are_wanted`.
 pub async fn uses_bundles(storage: &Storage, are_wanted: bool) -> Result<bool, Error> {
     let stored = if_found(storage.get(placement::PATH).await)?;
-    match stored.and_then(|it| Placement::read(&it.bytes).ok()).filter(|it| it.cluster != 0) {
+    match stored
+        .and_then(|it| Placement::read(&it.bytes).ok())
+        .filter(|it| it.cluster != 0 || it.uses_bundles)
+    {
         Some(placement) => Ok(placement.uses_bundles),
         None => objects_show_bundles(storage, are_wanted).await,
     }
 }
 
-/// A node that has lost the race to found the cluster may have left an empty bundle beside the manifests.
+/// A migrated bucket has both bundles and manifests.
 pub(crate) async fn objects_show_bundles(
     storage: &Storage,
     are_wanted: bool,
 ) -> Result<bool, Error> {
-    let may_have = are_wanted
-        || try_join_all(FOLDERS.map(|folder| has_any(storage, folder))).await?.contains(&true);
-    Ok(may_have && !has_any(storage, MANIFESTS).await?)
+    let has_bundles = try_join_all(FOLDERS.map(|it| has_any(storage, it))).await?.contains(&true);
+    Ok(has_bundles || are_wanted && !has_any(storage, MANIFESTS).await?)
 }
 
 impl Shared {

@@ -46,6 +46,7 @@ mod review;
 mod sources;
 mod stripe_heartbeat;
 mod succession;
+mod upgrade;
 mod windowed_mean;
 
 pub use crate::bundle_switch::uses_bundles;
@@ -53,3 +54,4 @@ pub use crate::cluster_state::ClusterId;
 pub use crate::host::{Host, NODE_CAPACITY, ProbeOutcome, Role, Room, TaskReport, Term};
 pub use crate::member::{Config, Member};
 pub use crate::placement_reset::{Loss, Stored, examine_placement};
+pub use crate::upgrade::end_old_cluster;

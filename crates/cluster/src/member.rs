@@ -43,6 +43,8 @@ pub struct Config {
     /// grow with partitions. Only a new bucket heeds it. It is off since older buckets cannot be migrated yet, and
     /// format 4 may still change. Turn it on for a new cluster with thousands of partitions. See journal/bundles.md.
     pub bundles: bool,
+    /// The operator's word that a bucket of an earlier format is to be upgraded, which cannot be undone.
+    pub may_upgrade: bool,
 }
 
 impl Config {
@@ -61,6 +63,7 @@ impl Config {
             drain_timeout: DEFAULT_DRAIN_TIMEOUT,
             restart_timeout: Duration::ZERO,
             bundles: false,
+            may_upgrade: false,
         }
     }
 }

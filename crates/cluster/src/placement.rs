@@ -51,6 +51,9 @@ pub(crate) struct Placement {
     /// The earlier primaries whose bundles the present ones may need.
     #[prost(message, repeated, tag = "12")]
     pub sources: Vec<Source>,
+    /// See [`Roster::is_migrated`](tidemark_bundle::Roster::is_migrated).
+    #[prost(bool, tag = "13")]
+    pub is_migrated: bool,
 }
 
 /// A node that has left, or is about to, and is expected back.

@@ -118,7 +118,7 @@ pub(crate) fn reset_placement<'a>(
     Placement { version, nonce, admits_from, members, slots, sources, ..Placement::default() }
 }
 
-async fn members(storage: &Storage) -> Result<Vec<MemberId>, Error> {
+pub(crate) async fn members(storage: &Storage) -> Result<Vec<MemberId>, Error> {
     let listed = storage.list(lease::FOLDER).await?;
     Ok(listed.iter().filter_map(|object| MemberId::from_path(&object.path)).collect())
 }

@@ -17,7 +17,8 @@ impl Placement {
             term: slot.since,
             is_releasing: slot.release().is_some(),
         };
-        Roster { slots: self.slots.iter().map(assignment).collect(), sources: self.sources.clone() }
+        let slots = self.slots.iter().map(assignment).collect();
+        Roster { slots, sources: self.sources.clone(), is_migrated: self.is_migrated }
     }
 }
 

@@ -15,6 +15,7 @@ use crate::overlapping_retry::retry_until_available;
 use crate::placement::Placement;
 use crate::plan::Reports;
 use crate::sources::{floors, next_sources, rebuilt, source_of_all};
+use crate::upgrade::has_old_partitions;
 
 impl Shared {
     /// Lets the node's bundles read the placement.
@@ -72,7 +73,8 @@ impl Shared {
     ) -> Option<Placement> {
         let (env, lease, uses_bundles) = (&self.env, self.config.lease, self.bundles.is_some());
         let look = || objects_show_bundles(&self.storage, uses_bundles);
-        let is_as_before = planned.cluster != 0 && planned.uses_bundles == uses_bundles;
+        let is_as_before =
+            (planned.cluster != 0 || planned.uses_bundles) && planned.uses_bundles == uses_bundles;
         if !is_as_before && retry_until_available(env, lease, look).await != uses_bundles {
             report_other_layout();
             return None;
@@ -98,7 +100,10 @@ impl Shared {
         let heads =
             heads.await.inspect_err(|error| tracing::error!(%error, "cannot found the cluster"));
         let heads = BTreeMap::from_iter(heads.ok()?.into_iter().flatten());
-        let mut next = rebuilt((present, Placement { uses_bundles, ..planned }), &heads, &floors);
+        let is_migrated = planned.is_migrated
+            || retry_until_available(env, lease, || has_old_partitions(&self.storage)).await;
+        let mut next =
+            rebuilt((present, Placement { uses_bundles, is_migrated, ..planned }), &heads, &floors);
         // Its members were born before the gap. So until they have bundles, the name of one who never joins tells the
         // next founder of their terms.
         if !heads.is_empty() {

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use tidemark_cluster::Role;
-use tidemark_cluster::uses_bundles;
+use tidemark_cluster::{Role, end_old_cluster, uses_bundles};
 use tidemark_env::{Env, Spawned};
 use tidemark_protocol::wire;
 use tidemark_rpc::{Network, Service};
@@ -36,6 +35,7 @@ impl Node {
         env.start_pools();
         let probed = config.cluster.lease_storage(&storage);
         probed.probe().await?;
+        end_old_cluster(&env, &probed, &config.cluster).await?;
         let uses_bundles = uses_bundles(&probed, config.cluster.bundles).await?;
         if config.cluster.bundles && !uses_bundles {
             return Err(ProbeError::NoBundles);

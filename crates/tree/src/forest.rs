@@ -19,6 +19,7 @@ use crate::inspect;
 use crate::inspect::{FileSummary, ListPosition, ManifestSummary, PartitionList, StoredPartition};
 use crate::manifest::per_partition::PerPartition;
 use crate::manifest::{Bundled, ManifestStore, Scope, VersionSet, VersionSets};
+use crate::migration::Migration;
 use crate::resources::{
     BlockCachePurge, FileCache, ObsoleteFiles, Purpose, Rank, ReadMemory, Resources, purge_loop,
 };
@@ -65,6 +66,8 @@ impl Forest {
             Some(bundles) => Arc::new(Bundled(bundles)),
             None => Arc::new(PerPartition),
         };
+        let migration = Migration { env: env.clone(), storage: storage.with_limiter() };
+        bundles.as_ref().inspect(|bundles| bundles.connect_old(Box::new(migration)));
         let (purge, dropped) = BlockCachePurge::new();
         let (obsolete_files, queued) = ObsoleteFiles::new(env.clone(), config.delete_grace);
         let mut resources = Resources::new(env, storage, disk, config, purge, obsolete_files);

@@ -7,6 +7,7 @@
 //!
 //! - `constants`, `config`, `error`.
 //! - `format`: the bytes of SSTs and manifests. No I/O.
+//! - `migration`: freezes the manifests of formats 1 to 3.
 //! - `resources`: memory, the GET scheduler, metrics.
 //! - `sst`: a file's handle, its index and filters, block reads.
 //! - `version`: sorted runs, and unflushed batches.
@@ -27,6 +28,7 @@ mod format;
 mod gc;
 mod inspect;
 mod manifest;
+mod migration;
 mod open_snapshots;
 mod read;
 mod resources;
@@ -40,7 +42,7 @@ mod warm;
 mod writer;
 
 pub use crate::config::{Config, Warmth};
-pub use crate::constants::LATE_PUT_WINDOW;
+pub use crate::constants::{FIRST_AFTER_MIGRATION, LATE_PUT_WINDOW};
 pub use crate::error::Error;
 pub use crate::forest::Forest;
 pub use crate::format::{

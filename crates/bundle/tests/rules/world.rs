@@ -50,7 +50,7 @@ pub fn roster(primary: u64, term: u64, sources: &[(u64, u64)]) -> Roster {
         source
     };
     let slots = vec![Assignment { primary: author(primary), term, is_releasing: false }];
-    Roster { slots, sources: sources.iter().map(source).collect() }
+    Roster { slots, sources: sources.iter().map(source).collect(), is_migrated: false }
 }
 
 /// The manifest that a claim of the first partition finds.

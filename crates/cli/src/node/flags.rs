@@ -73,6 +73,9 @@ pub struct Args {
     /// Found a new cluster whose nodes commit all their partitions together. A preview: see docs/internals/bundles.md
     #[arg(long)]
     bundles: bool,
+    /// Upgrade a bucket of an earlier format to this one, for good, once all its old nodes have stopped
+    #[arg(long, value_parser = ["4"], value_name = "FORMAT")]
+    upgrade_to_format: Option<String>,
     /// How long a drain waits while other nodes get no warmer, before it hands the rest over cold
     #[arg(long, default_value = "45s", value_parser = parse_duration, value_name = "TIME")]
     drain_timeout: Duration,
@@ -183,6 +186,7 @@ impl Args {
         config.cluster.drain_timeout = self.drain_timeout;
         config.cluster.slots = self.slots;
         config.cluster.bundles = self.bundles;
+        config.cluster.may_upgrade = self.upgrade_to_format.is_some();
         config.memory_bytes = self.memory.as_u64();
         config.tree.memory_bytes =
             self.tree_memory.unwrap_or(self.memory).min(self.memory).as_u64();

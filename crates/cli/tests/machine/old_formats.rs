@@ -8,7 +8,6 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,7 +49,8 @@ fn files(folder: &Path) -> impl Iterator<Item = (String, Vec<u8>)> + use<> {
 
 /// The stand-ins, with the fixture's objects in the bucket.
 async fn restore(fixture: &Path, dir: &TempDir) -> Cluster {
-    let spec = ClusterSpec { node_count: 0, ..ClusterSpec::new(BINARY, dir.path()) };
+    let mut spec = ClusterSpec { node_count: 0, ..ClusterSpec::new(BINARY, dir.path()) };
+    spec.node_args.push("--upgrade-to-format=4".into());
     let cluster = Cluster::start(spec).await.unwrap();
     for (name, bytes) in files(&fixture.join("bucket")) {
         cluster.storage().put(&name.replace('+', "/"), bytes.into()).await.unwrap();
@@ -128,7 +128,7 @@ async fn a_node_keeps_the_tombstone_and_the_rows_from_before_a_drop_of_each_rele
     for fixture in names.map(|name| fixtures().join(name)) {
         let dir = TempDir::new().unwrap();
         let mut cluster = restore(&fixture, &dir).await;
-        cluster.spec.node_args = vec!["--delete-grace=0s".into()];
+        cluster.spec.node_args.push("--delete-grace=0s".into());
         let kept = files_of(&cluster, "kept").await;
         let orphan = format!("{}/1-0000000000000001", kept[0].rsplit_once('/').unwrap().0);
         cluster.storage().put(&orphan, Bytes::new()).await.unwrap();
@@ -204,50 +204,22 @@ async fn the_spares_of_format_3_replace_corrupt_manifests() {
 }
 
 #[tokio::test]
-async fn a_bucket_keeps_its_format_until_an_operator_raises_it() {
-    let dir = TempDir::new().unwrap();
-    let mut cluster = restore(&fixtures().join("format-1"), &dir).await;
-    let address = cluster.add_node().await.unwrap().address().to_string();
-    let run = |args: &[&str]| {
-        let output = Command::new(BINARY).args(args).args(["--nodes", &address]).output().unwrap();
-        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
-    };
-    assert!(run(&["raise-format"]).contains("nothing was changed"));
-    assert!(run(&["status"]).contains("format 1. `tidemark raise-format` raises it to 4.\n"));
-    assert_eq!(run(&["raise-format", "--yes"]), "the cluster's format is now 4\n");
-    cluster.storage().get("spares/job/rows/0").await.expect("an idle partition has no spare");
-    assert_eq!(run(&["raise-format"]), "the cluster's format is 4 already\n");
-    assert!(run(&["status"]).contains("The cluster has format 4.\n"));
-    job::check(&address, Offset(0), ROWS).await;
-}
-
-#[tokio::test]
-async fn a_family_is_refused_until_the_format_is_raised_to_4() {
+async fn only_the_first_node_needs_the_operators_word_and_a_family_opens_afterwards() {
     let dir = TempDir::new().unwrap();
     let mut cluster = restore(&fixtures().join("format-3"), &dir).await;
-    let client = client(&cluster.add_node().await.unwrap().address().to_string());
+    let word = std::mem::take(&mut cluster.spec.node_args);
+    let refused = cluster.spec.node(9, &cluster.storage_url());
+    assert!(Process::start(refused.clone()).await.is_err());
+    assert!(logged(&refused.log, "has format 3") && logged(&refused.log, "--upgrade-to-format 4"));
+    cluster.spec.node_args = word;
+    cluster.add_node().await.unwrap();
+    cluster.spec.node_args.clear();
+    let address = cluster.add_node().await.unwrap().address().to_string();
+    job::check(&address, Offset(0), ROWS).await;
+    assert_eq!(client(&address).status(&address).await.unwrap().format, 4);
     let log = Arc::new(LogClient::new([cluster.logs[0].address().to_string()]));
     let specs = [StoreSpec::new("cards").prefix_bytes(1).members([StoreSpec::new("profile")])];
-    let open = || client.open(TaskId::new("new", 0).unwrap(), log.clone(), &specs);
-    let why = open().await.err().unwrap().to_string();
-    assert!(why.contains("a family needs format 4") && why.contains("raise-format"), "{why}");
-    operate(&cluster, "raise-format --yes").await;
-    open().await.unwrap();
-}
-
-#[tokio::test]
-async fn every_node_knows_the_format_once_the_raise_has_ended() {
-    let dir = TempDir::new().unwrap();
-    let mut cluster = restore(&fixtures().join("format-1"), &dir).await;
-    let mut addresses = Vec::new();
-    for _ in 0..4 {
-        addresses.push(cluster.add_node().await.unwrap().address().to_string());
-    }
-    let raise = ["raise-format", "--yes", "--nodes", &addresses.join(",")];
-    assert!(Command::new(BINARY).args(raise).output().unwrap().status.success());
-    for address in &addresses {
-        assert_eq!(client(address).status(address).await.unwrap().format, 4);
-    }
+    client(&address).open(TaskId::new("new", 0).unwrap(), log, &specs).await.unwrap();
 }
 
 #[tokio::test]
@@ -259,7 +231,7 @@ async fn a_node_reads_from_the_disk_cache_of_each_earlier_version() {
         for (name, bytes) in files(&fixture.join("cache")) {
             fs::write(cache.join(name), bytes).unwrap();
         }
-        cluster.spec.node_args = vec![format!("--cache-dir={}", cache.display())];
+        cluster.spec.node_args.push(format!("--cache-dir={}", cache.display()));
         let kept: BTreeMap<_, _> = files(&cache).collect();
         let node = cluster.add_node().await.unwrap();
         job::check(&node.address().to_string(), Offset(0), ROWS).await;

@@ -9,7 +9,6 @@ mod commands;
 mod copied_bucket;
 mod dashboard;
 mod deletion;
-mod earlier_formats;
 mod http_client;
 mod metrics;
 mod restart;

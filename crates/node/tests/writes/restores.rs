@@ -7,7 +7,7 @@ use tidemark_protocol::wire::{self, request};
 use tidemark_protocol::{Reason, Refusal};
 
 use super::named_snapshots::ID;
-use super::snapshots::{EMPTY, of_format_1};
+use super::snapshots::EMPTY;
 use crate::{Rig, partition, reason, segment};
 
 impl Rig {
@@ -186,14 +186,6 @@ async fn read_during_replay(rig: Rig, is_compacted: bool) -> Option<Reason> {
 async fn so_they_do_once_any_other_replay_has_begun_even_on_another_primary() {
     assert_eq!(read_during_replay(Rig::new().await, true).await, Some(Reason::Behind));
     assert_eq!(read_during_replay(Rig::new().await, false).await, None);
-}
-
-/// See journal/bugs/reader-sees-a-state-that-never-existed-after-a-restore.md.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "a reader sees a state that never existed")]
-async fn readers_wait_for_any_replay_of_a_compacted_log_below_format_3_too() {
-    let refusal = read_during_replay(of_format_1().await, true).await;
-    assert_eq!(refusal, Some(Reason::Behind), "a reader sees a state that never existed");
 }
 
 #[tokio::test(start_paused = true)]

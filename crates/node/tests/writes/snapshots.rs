@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tidemark_env::Env;
 use tidemark_protocol::wire::open::{Proof, Start};
 use tidemark_protocol::wire::{self, reply, request};
@@ -375,45 +374,6 @@ async fn a_snapshot_of_a_partition_with_a_log_is_not_for_an_owner_to_open_or_rel
     rig.drop_store(opened.incarnation).await;
     assert_eq!(reason(rig.open_at(Start::Snapshot(1), 0).await), Some(Reason::Mismatch));
     assert_eq!(rig.keys_at(1).await.unwrap(), "a");
-}
-
-pub(super) async fn of_format_1() -> Rig {
-    let env = Env::seeded(1);
-    let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())));
-    storage.put("manifests/other/store/0", Bytes::new()).await.unwrap();
-    Rig::start(env, storage).await
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_raise_by_another_node_counts_before_this_one_has_read_the_placement() {
-    let just_raised = async || {
-        let rig = of_format_1().await;
-        rig.storage.put("formats/2", Bytes::new()).await.unwrap();
-        rig
-    };
-    let rig = just_raised().await;
-    let take = wire::Append { snapshot: 1, ..segment(rig.open(1, 0).await.epoch, 0, 0, &[], 0) };
-    rig.call(request::Body::Append(take)).await.unwrap();
-    just_raised().await.open_at(EMPTY, 0).await.unwrap();
-}
-
-#[tokio::test(start_paused = true)]
-async fn until_the_format_is_raised_manifests_have_format_1_and_refusals_name_the_command() {
-    let rig = of_format_1().await;
-    let manifest_format = async || rig.storage.get(MANIFEST).await.unwrap().bytes[1];
-    let without_log = rig.open_at(EMPTY, 0).await.err().unwrap();
-    let take = wire::Append { snapshot: 1, ..segment(rig.open(1, 0).await.epoch, 0, 0, &[], 0) };
-    let take = || rig.call(request::Body::Append(take.clone()));
-    for refusal in [without_log, take().await.unwrap_err()] {
-        assert!(
-            refusal.reason() == Reason::OldFormat
-                && refusal.message.contains("`tidemark raise-format`")
-        );
-    }
-    assert_eq!(manifest_format().await, 1);
-    rig.call(request::Body::RaiseFormat(wire::RaiseFormat { format: 2 })).await.unwrap();
-    take().await.unwrap();
-    assert_eq!(manifest_format().await, 2);
 }
 
 #[tokio::test(start_paused = true)]

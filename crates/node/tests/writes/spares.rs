@@ -8,7 +8,7 @@ use tidemark_protocol::wire::take_snapshot::Step;
 use tidemark_protocol::wire::{self};
 
 use super::named_snapshots::ID;
-use super::snapshots::{EMPTY, MANIFEST, of_format_1};
+use super::snapshots::{EMPTY, MANIFEST};
 use crate::{Rig, partition, reason, segment};
 
 const SPARE: &str = "spares/job/store/0";
@@ -126,27 +126,6 @@ async fn the_log_may_be_trimmed_only_as_far_as_the_spare_has_come() {
     rig.storage.put(SPARE, behind).await.unwrap();
     assert_eq!(rig.offsets_to_trim_to().await[1], 1);
     assert_eq!(rig.crash().await.offsets_to_trim_to().await, [2, 2]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn no_spare_is_written_while_an_earlier_release_may_write_the_manifest() {
-    let rig = of_format_1().await;
-    rig.open(1, 0).await;
-    rig.save("a").await;
-    assert_eq!(rig.storage.list("spares").await.unwrap(), []);
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_idle_partition_gets_its_spare_when_the_format_is_raised() {
-    let rig = of_format_1().await;
-    rig.open(1, 0).await;
-    rig.save("a").await;
-    // The requests of `tidemark raise-format`.
-    rig.call(Body::RaiseFormat(wire::RaiseFormat { format: 3 })).await.unwrap();
-    let check = wire::CheckObject { partition: partition(), path: MANIFEST.into() };
-    rig.call(Body::CheckObject(check)).await.unwrap();
-    rig.damage(MANIFEST, false).await;
-    assert_eq!(rig.crash().await.keys_at(0).await.unwrap(), "a");
 }
 
 #[tokio::test(start_paused = true)]
@@ -313,21 +292,6 @@ async fn verify_mends_a_spare() {
         rig.damage(MANIFEST, false).await;
         assert_eq!(rig.crash().await.keys_at(0).await.as_deref(), Ok("a"));
     }
-}
-
-/// Its own files may be about to be deleted as orphans.
-#[tokio::test(start_paused = true)]
-async fn a_listing_does_not_call_a_late_write_durable_before_a_claim_has_copied_its_files() {
-    let rig = of_format_1().await;
-    rig.open(1, 0).await;
-    rig.save("a").await;
-    rig.save("b").await;
-    let late = rig.storage.get(MANIFEST).await.unwrap().bytes;
-    let rig = rig.crash().await;
-    rig.save("c").await;
-    rig.storage.put(MANIFEST, late).await.unwrap();
-    assert_eq!(rig.offset_by_peek().await, 1);
-    assert_eq!(rig.offsets_to_trim_to().await, [2, 2]);
 }
 
 /// A claim of a copy can land on a second one at any time, just as if it were copied back itself. This one has kept

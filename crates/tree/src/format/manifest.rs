@@ -272,9 +272,39 @@ impl Manifest {
     }
 
     pub fn encode(self, partition: &PartitionId, nonce: u64) -> Bytes {
+        let format = self.format();
+        self.encode_in(format, partition, nonce)
+    }
+
+    /// One that stands for a lost manifest, and has only what is still known of that. It is corrupt to all but
+    /// [`Manifest::parse_lost`].
+    pub fn encode_lost(self, partition: &PartitionId) -> Bytes {
+        let head = StoredHead {
+            format: Format::NEWEST.number(),
+            partition: partition.to_string(),
+            generation: self.generation.0,
+            meta: self.meta.map(StoredMeta::new),
+            is_lost: true,
+            ..StoredHead::default()
+        };
+        encode_with_checksum(&head, MANIFEST_SEED)
+    }
+
+    pub fn parse_lost(bytes: &[u8]) -> Option<Self> {
+        let head = StoredHead::decode(verify_checksum(bytes, MANIFEST_SEED).ok()?).ok()?;
+        Some(head).filter(|it| it.is_lost)?.into_manifest().ok()
+    }
+
+    /// That of an encoded one, unless it is corrupt.
+    pub fn format_of(checksummed: &[u8]) -> Option<Format> {
+        StoredHead::format_of(verify_checksum(checksummed, MANIFEST_SEED).ok()?).ok()
+    }
+
+    /// Nodes that know only earlier formats refuse it.
+    pub fn encode_in(self, format: Format, partition: &PartitionId, nonce: u64) -> Bytes {
         assert_eq!(self.check(), Ok(()));
         let head = StoredHead {
-            format: self.format().number(),
+            format: format.number(),
             partition: partition.to_string(),
             generation: self.generation.0,
             version: self.version,
@@ -285,6 +315,7 @@ impl Manifest {
             rewound: self.rewound.0,
             claims: self.lineage.into_claims(),
             corrupt_files: Vec::from_iter(self.corrupt_files),
+            is_lost: false,
         };
         let lists = StoredLists {
             snapshots: self.kept.snapshots.to_stored(&self.runs),

@@ -36,6 +36,9 @@ pub(super) struct StoredHead {
     pub rewound: u64,
     #[prost(fixed64, repeated, tag = 18)]
     pub corrupt_files: Vec<u64>,
+    /// See [`Manifest::encode_lost`].
+    #[prost(bool, tag = 19)]
+    pub is_lost: bool,
 }
 
 /// The one field that the manifests of all formats share.
@@ -52,15 +55,24 @@ impl StoredHead {
         partition: &PartitionId,
     ) -> Result<(Self, &'a [u8]), Problem> {
         let bytes = verify_checksum(checksummed, MANIFEST_SEED)?;
-        // First and by itself, since a later format may give any other field another type.
-        let StoredFormat { format } = StoredFormat::decode(bytes).map_err(|_| MALFORMED)?;
-        if !(1..=Format::NEWEST.number()).contains(&format) {
-            return Err(if format == 0 { MALFORMED } else { UNKNOWN_FORMAT });
+        if Self::format_of(bytes)? > Format::NEWEST {
+            return Err(UNKNOWN_FORMAT);
         }
         let head = Self::decode(bytes).map_err(|_| MALFORMED)?;
+        if head.is_lost {
+            return Err("it is lost");
+        }
         match head.partition == partition.to_string() {
             true => Ok((head, bytes)),
             false => Err("it belongs to another partition"),
+        }
+    }
+
+    /// It is read first and by itself, since a later format may give any other field another type.
+    pub fn format_of(bytes: &[u8]) -> Result<Format, Problem> {
+        match StoredFormat::decode(bytes) {
+            Ok(StoredFormat { format: number @ 1.. }) => Ok(Format::new(number)),
+            _ => Err(MALFORMED),
         }
     }
 

@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join;
 use tidemark_bundle::{Bundles, Claim, Entry};
-use tidemark_protocol::{Offset, PartitionId};
+use tidemark_protocol::{Generation, Offset, PartitionId};
 use tidemark_storage::Object;
 
 use super::decoding::Decoding;
@@ -18,12 +18,13 @@ use super::store::{
     ClaimFor, Claimed, Commit, Committer, Described, Loaded, ManifestStore, MayClaim, Scope,
     Unsettled,
 };
-use super::tombstone::drop_unopened;
+use super::tombstone::{drop_lost, drop_unopened};
 use super::version_set::VersionSet;
+use crate::constants::FIRST_AFTER_MIGRATION;
 use crate::error::Error;
-use crate::format::{Manifest, Outline, Paths, live_files, partition_of};
+use crate::format::{Fence, Manifest, Outline, Paths, live_files, partition_of};
 use crate::resources::{ManifestGets, Priority, Resources};
-use crate::sst::Sst;
+use crate::sst::{PartitionIo, Sst};
 use crate::version::Version;
 
 pub struct Bundled(pub Bundles);
@@ -65,6 +66,9 @@ impl ManifestStore for Bundled {
     ) -> Result<Claimed, Error> {
         let io = &versions.io;
         let (claim, entry) = self.0.claim(&io.paths.partition).await?;
+        if self.0.is_migrated() && entry.is_none() {
+            versions.note_generation(Generation(FIRST_AFTER_MIGRATION - 1));
+        }
         let (version, missing) = match &entry {
             Some(entry) => take_over(versions, entry, purpose).await?,
             None => (
@@ -114,6 +118,12 @@ impl ManifestStore for Bundled {
         Ok(())
     }
 
+    async fn fetch_fence(&self, io: &PartitionIo) -> Result<Fence, Error> {
+        let entry = self.0.read(&io.paths.partition).await?.entry.unwrap_or_default();
+        let lost = Manifest::parse_lost(&entry.manifest).unwrap_or_default();
+        Ok(Fence::new(lost.generation, lost.lineage, lost.meta.as_ref(), None))
+    }
+
     async fn is_live(
         &self,
         _: &Resources,
@@ -157,8 +167,13 @@ async fn take_over(
     };
     let warm = match purpose {
         ClaimFor::Serving { warm, .. } => Some(warm),
-        // A manifest is corrupt only with its whole slot, and then no claim gets this far.
-        ClaimFor::DropOfCorrupt { .. } => None,
+        ClaimFor::DropOfCorrupt { leap, replay } => match io.paths.parse_outline(stored) {
+            Err(Error::Corrupt { .. }) => {
+                let lost = Manifest::parse_lost(stored).unwrap_or_default();
+                return Ok((next(drop_lost(lost, leap, replay)), MissingFiles::default()));
+            }
+            _ => None,
+        },
         ClaimFor::DropOfUnloaded { tombstone, releases_snapshots } => {
             let decoding = if releases_snapshots { Decoding::Outline } else { Decoding::Snapshots };
             let _charge = decoding.charge(&io.resources, stored).await?;

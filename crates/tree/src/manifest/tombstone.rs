@@ -1,10 +1,10 @@
-//! The drop of a partition whose files the node has no room to open.
+//! The drop of a partition whose manifest is lost, or whose files the node has no room to open.
 
-use tidemark_protocol::Generation;
+use tidemark_protocol::{Epoch, Generation, Incarnation};
 
 use super::decoding::Decoding;
 use crate::error::Error;
-use crate::format::{FlushId, Kept, Manifest, PartitionMeta, Paths};
+use crate::format::{FlushId, Kept, Manifest, PartitionMeta, Paths, Replay};
 
 /// What a claim makes of the `stored` manifest. It keeps the snapshots if the `decoding` has them.
 pub fn drop_unopened(
@@ -31,4 +31,24 @@ pub fn drop_unopened(
         kept,
         ..Manifest::default()
     })
+}
+
+/// What a claim makes of what is known of a `lost` manifest. Its counters are not, so they restart from `leap`.
+pub fn drop_lost(lost: Manifest, leap: u64, replay: Option<Replay>) -> Manifest {
+    let old = lost.meta.unwrap_or_default();
+    let meta = PartitionMeta {
+        incarnation: Incarnation(leap),
+        epoch: old.epoch.max(Epoch(leap)),
+        dropped: true,
+        replay,
+        ..old
+    };
+    Manifest {
+        // The claim adds one.
+        generation: lost.generation.max(Generation(leap.saturating_sub(1))),
+        version: leap,
+        meta: Some(meta),
+        flush_id: FlushId(leap.saturating_add(1)),
+        ..Manifest::default()
+    }
 }

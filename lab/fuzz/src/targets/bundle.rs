@@ -64,7 +64,7 @@ async fn commit(round: &mut Round) -> (Env, MemoryBucket, Contents) {
     register(&storage, primary).await.unwrap();
     bundles.start(primary);
     let slots = vec![Assignment { primary, term: 3, is_releasing: false }; 3];
-    bundles.follow(Roster { slots, sources: Vec::new() });
+    bundles.follow(Roster { slots, ..Roster::default() });
     let mut committed = Vec::new();
     for id in (0..PARTITIONS).map(partition) {
         let [manifest, file] =

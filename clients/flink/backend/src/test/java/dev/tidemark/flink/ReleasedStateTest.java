@@ -50,12 +50,7 @@ class ReleasedStateTest {
   private static DevCluster start(String build, Path parent) throws Exception {
     var folder = parent.resolve(build);
     CompressionUtils.extractTarFile("src/test/resources/" + build + ".tar.gz", folder.toString());
-    var cluster = new DevCluster(folder, "--nodes=1", "--", "--threads=2");
-    var raise =
-        new ProcessBuilder(
-            DevCluster.binary(), "raise-format", "--yes", "--nodes", cluster.nodes().get(0));
-    assertEquals(0, raise.start().waitFor());
-    return cluster;
+    return new DevCluster(folder, "--nodes=1", "--", "--threads=2", "--upgrade-to-format=4");
   }
 
   private KeyedStateHandle[] handles(DevCluster cluster, String name) throws IOException {
