@@ -1,10 +1,11 @@
 # UNTESTED: no Docker engine was at hand, so this image has never been built.
 FROM rust:1.95-bookworm AS build
+RUN apt-get update && apt-get install -y --no-install-recommends bolt-22 libbolt-22-dev
 WORKDIR /src
 COPY . .
 RUN --mount=type=cache,target=/usr/local/cargo/registry --mount=type=cache,target=/src/target \
     scripts/build-optimized --no-default-features --features kafka --locked \
-    && install --strip target/optimized/tidemark /tidemark
+    && "$(rustc --print target-libdir)/../bin/rust-objcopy" --strip-all target/optimized/tidemark /tidemark
 
 FROM debian:bookworm-slim
 RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates \
