@@ -55,7 +55,7 @@ impl JobSnapshot {
             }
             Ok(())
         };
-        let mut partitions = self.parts.keys().map(|it| in_job(job, it));
+        let mut partitions = self.stores().map(|it| in_job(job, it));
         let first = partitions.next().expect("it has a part");
         // A piece without an offer changes nothing, and shows a missing right before anything is made.
         let piece = wire::FilePiece { file: u32::MAX, ..Default::default() };
@@ -70,7 +70,7 @@ impl JobSnapshot {
                 .then_some(())
                 .ok_or(Error::Invalid(why.into()))
         };
-        for_all(self.parts.keys().map(|it| check_node(in_job(job, it))).collect()).await?;
+        for_all(self.stores().map(|it| check_node(in_job(job, it))).collect()).await?;
         // Of two commands with different snapshots, only one gets past the first partition.
         reserve(first).await?;
         for_all(partitions.map(reserve).collect()).await.map(drop)

@@ -16,6 +16,8 @@ pub(crate) const OWNER_ANSWERS_WITHIN_MS: u32 = 8_000;
 pub(crate) const OWNER_USUALLY_ANSWERS_WITHIN: Duration = Duration::from_millis(2500);
 /// What a failed command has taken is released after this long.
 pub(crate) const UNFINISHED_LIFETIME: Duration = Duration::from_secs(3600);
+/// Records in flight go to their node in segments of this size.
+pub(crate) const IN_FLIGHT_COMMIT_BYTES: u64 = 4 << 20;
 
 // Copying
 

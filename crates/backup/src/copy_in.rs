@@ -68,7 +68,18 @@ impl Copier {
         logs: &BTreeMap<PartitionId, LogStart>,
     ) -> Result<(), Error> {
         self.from.snapshot.check_cut()?;
-        self.for_each_partition(|from| self.clone_partition(client, job, &logs[&from], from)).await
+        self.for_each_partition(async |from| {
+            let to =
+                TaskId { job: job.clone(), index: from.task.index }.partition(from.store.clone());
+            let id = self.from.images[&from].snapshot().id;
+            let transfer = Transfer { client, from: &from, to: &to, id };
+            match from.has_records_in_flight() {
+                // A clone of the clone's origin needs them too.
+                true => self.add(&transfer, self.origin(&from)).await,
+                false => self.clone_partition(&transfer, &logs[&from]).await,
+            }
+        })
+        .await
     }
 
     /// Gives `read` the snapshot's rows in the partition `from`. Only nodes can read rows, so a backup's
@@ -144,13 +155,11 @@ impl Copier {
 
     async fn clone_partition(
         &self,
-        client: &Client,
-        job: &Name,
+        transfer: &Transfer<'_>,
         (changelog, offset): &LogStart,
-        from: PartitionId,
     ) -> Result<(), Error> {
-        let to = TaskId { job: job.clone(), index: from.task.index }.partition(from.store.clone());
-        let (image, found) = (&self.from.images[&from], client.describe_from_memory(&to).await?);
+        let Transfer { client, from, to, id } = *transfer;
+        let (image, found) = (&self.from.images[from], client.describe_from_memory(to).await?);
         let is_reserved = ChangelogId::new(&found.changelog_id)?.is_reserved();
         if found.exists && !is_reserved && found.changelog_id != changelog.bytes() {
             return Err(Error::Invalid(format!("{to} exists, and is not of this clone")));
@@ -160,16 +169,20 @@ impl Copier {
             self.progress.done_bytes.fetch_add(size_bytes(&image.files()), Relaxed);
             return Ok(());
         }
-        let label = self.from.snapshot.parts[&from].label.clone().unwrap_or_default();
         let offer = wire::SnapshotOffer {
-            label: Some(wire::SnapshotLabel { name: CLONE_ORIGIN.into(), lifetime_ms: 0, ..label }),
             changelog_id: changelog.bytes().clone(),
             offset: offset.0,
-            ..Default::default()
+            ..self.origin(from)
         };
-        let id = image.snapshot().id;
-        self.add(&Transfer { client, from: &from, to: &to, id }, offer).await?;
-        client.restore(&to, id).await
+        self.add(transfer, offer).await?;
+        client.restore(to, id).await
+    }
+
+    /// The offer that makes the snapshot's part in `from` the first snapshot of a clone.
+    fn origin(&self, from: &PartitionId) -> wire::SnapshotOffer {
+        let label = self.from.snapshot.parts[from].label.clone().unwrap_or_default();
+        let label = wire::SnapshotLabel { name: CLONE_ORIGIN.into(), lifetime_ms: 0, ..label };
+        wire::SnapshotOffer { label: Some(label), ..Default::default() }
     }
 
     /// Offers the snapshot, and sends the files that the primary asks for, until it has added it.

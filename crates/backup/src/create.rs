@@ -42,6 +42,8 @@ impl SnapshotTaker<'_> {
     /// The partitions that a snapshot of `job` must have.
     pub async fn partitions(&self, job: &Name) -> Result<Vec<PartitionId>, Error> {
         let check = async |partition| match self.client.describe_from_memory(&partition).await? {
+            // It exists only while a command fills it, or after one was killed.
+            _ if PartitionId::has_records_in_flight(&partition) => Ok(None),
             found if found.exists && found.settings.as_ref().is_some_and(|it| it.without_log) => {
                 Err(Error::Invalid(format!(
                     "{partition} has no log: its job takes its snapshots itself"
@@ -79,12 +81,7 @@ impl SnapshotTaker<'_> {
     ) -> Result<JobSnapshot, Error> {
         let mut tasks = BTreeMap::<_, Vec<_>>::new();
         partitions.iter().for_each(|it| tasks.entry(it.task.index).or_default().push(it.clone()));
-        let label = &wire::SnapshotLabel {
-            name: self.name.to_string(),
-            lifetime_ms: UNFINISHED_LIFETIME.as_millis() as u64,
-            partitions: partitions.len() as u32,
-            cut: None,
-        };
+        let label = &self.unfinished_label(partitions.len());
         let log_turns = &Semaphore::new(MAX_TASKS_ASKING_THE_LOG);
         let take =
             async |stores| self.take_task(stores, label, log_turns).await.inspect(|_| on_task());
@@ -94,6 +91,15 @@ impl SnapshotTaker<'_> {
         let taken = taken.ok_or_else(no_store)?;
         let job = Target::Stores(taken.job.clone(), None);
         taken.within(&job)?.ok_or_else(no_store)
+    }
+
+    pub(crate) fn unfinished_label(&self, partitions: usize) -> wire::SnapshotLabel {
+        wire::SnapshotLabel {
+            name: self.name.to_string(),
+            lifetime_ms: UNFINISHED_LIFETIME.as_millis() as u64,
+            partitions: partitions as u32,
+            cut: None,
+        }
     }
 
     /// [Completes](Self::complete) its first partition alone. Of two commands with one name, only one gets past

@@ -105,11 +105,14 @@ impl JobSnapshot {
     pub async fn restore(&self, client: &Client) -> Result<(), Error> {
         let restore =
             async |(partition, id): (PartitionId, _)| client.restore(&partition, id).await;
-        let ids = self
-            .parts
-            .iter()
-            .filter_map(|(partition, it)| Some((partition.clone(), SnapshotId::new(it.id)?)));
+        let ids = self.stores().filter_map(|it| Some((it.clone(), self.id_in(it)?)));
         for_all(ids.map(restore).collect()).await.map(drop)
+    }
+
+    /// Notes why no new job can start from it.
+    pub fn set_obstacle(&mut self, why: &str) {
+        let cuts = self.parts.values_mut().filter_map(|it| it.label.as_mut()?.cut.as_mut());
+        cuts.for_each(|cut| cut.obstacle = why.into());
     }
 
     /// Fails, and says why, unless a new job can start from it.

@@ -1,6 +1,6 @@
 //! Named snapshots of whole jobs, and their backups, restores and clones.
 //!
-//! `create` takes a `job_snapshot`, and a `census` finds it again. A `copier` reads one from a `source`, and writes it to a backup's `bucket`
+//! `create` takes a `job_snapshot` with its records `in_flight`, and a `census` finds it again. A `copier` reads one from a `source`, and writes it to a backup's `bucket`
 //! (`copy_out`) or to a cluster's partitions (`copy_in`). A `link_window` paces the transfers to and from the bucket.
 //! A `deletion` of backups and a copy keep out of each other's way by an `object_list` each.
 //!
@@ -17,6 +17,7 @@ mod copy_in;
 mod copy_out;
 mod create;
 mod deletion;
+mod in_flight;
 mod job_snapshot;
 mod link_window;
 mod object_list;

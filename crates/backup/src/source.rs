@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use tidemark_client::{Client, Error};
 use tidemark_limits::ByteSemaphore;
-use tidemark_protocol::{Name, PartitionId, SNAPSHOT_PIECE_BYTES, SnapshotId, wire};
+use tidemark_protocol::{ChangelogId, Name, PartitionId, SNAPSHOT_PIECE_BYTES, SnapshotId, wire};
 use tidemark_tree::{ImageFile, SnapshotImage};
 
 use crate::bucket::{BackupBucket, corrupt};
@@ -83,6 +83,12 @@ impl OpenSnapshot {
     /// What it is.
     pub fn snapshot(&self) -> &JobSnapshot {
         &self.snapshot
+    }
+
+    /// The log that each of its partitions was built from.
+    pub fn changelogs(&self) -> BTreeMap<PartitionId, ChangelogId> {
+        let of = |image: &SnapshotImage| image.snapshot().meta.changelog.clone();
+        self.images.iter().map(|(partition, image)| (partition.clone(), of(image))).collect()
     }
 
     /// The inputs of its cuts. A clone's `origin` gets them as they are left.

@@ -102,6 +102,15 @@ pub(crate) const MAX_CONCURRENT_TASKS: usize = 32;
 pub(crate) const MAX_CONCURRENT_DROPS: usize = 32;
 /// How many partitions `raise-format` gives their spares at once.
 pub(crate) const MAX_CONCURRENT_SPARES: usize = 16;
+/// A snapshot pauses a job for at most `--timeout` divided by this.
+#[cfg(feature = "kafka")]
+pub const PAUSE_SHARE_OF_TIMEOUT: u32 = 2;
+/// If the job has moved all the same, it runs for this long before it is paused again.
+#[cfg(feature = "kafka")]
+pub const REST_BETWEEN_PAUSES: Duration = Duration::from_secs(2);
+/// How often a split prints a line about its copy, which may take days.
+#[cfg(feature = "kafka")]
+pub const SPLIT_REPORT_INTERVAL: Duration = Duration::from_secs(10);
 /// How often the progress bar of a copy moves.
 pub(crate) const COPY_PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 /// Partitions in which `snapshot delete` releases at once. Each costs one manifest write.

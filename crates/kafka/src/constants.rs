@@ -85,3 +85,31 @@ pub(crate) const ROW_BATCH_BYTES: usize = 8 << 20;
 pub(crate) const ROW_BATCH_ROWS: usize = 50_000;
 /// Kafka must keep an export's records for this long, or for a tenth of the topic's retention if that is less.
 pub(crate) const EXPORT_LASTS: Duration = Duration::from_secs(3600);
+
+// Records in flight
+
+/// A job obeys a request to pause for 3 s. Each renewal also tells an instance that has just started.
+pub(crate) const PAUSE_RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
+/// A job seems to stand still once it has not moved for this long. That is over two of Streams' commits.
+pub(crate) const STANDSTILL_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How much of one partition is read at a time.
+pub(crate) const IN_FLIGHT_READ_BYTES: usize = 1 << 20;
+/// A clone writes them in one transaction, which Kafka ends after a minute by default.
+pub(crate) const MAX_IN_FLIGHT_BYTES: usize = 1 << 30;
+
+// Splits
+
+/// The producers of a split. A command that goes on with another's work must have the same number.
+pub(crate) const SPLIT_COPIERS: usize = 16;
+/// Each reads this many changelog partitions for one transaction, and this much of each.
+pub(crate) const SPLIT_READS_PER_COPIER: usize = 4;
+pub(crate) const SPLIT_READ_BYTES: usize = 1 << 20;
+/// So many rows of each partition are held against their rule before anything is made. A wrong rule fits one row
+/// by chance at most every other time, but a key may have many windows.
+pub(crate) const SPLIT_SAMPLE_ROWS: usize = 1000;
+/// How long a read of the snapshot's rows may wait for a node that is taking the partition over.
+pub(crate) const SPLIT_ROWS_WAIT: Duration = Duration::from_secs(10);
+/// The rest between two rounds of catching up.
+pub(crate) const SPLIT_ROUND_INTERVAL: Duration = Duration::from_millis(250);
+/// A job that has not moved for this long may have come to the end of its input.
+pub(crate) const SPLIT_QUIET_TIME: Duration = Duration::from_secs(2);

@@ -96,7 +96,7 @@ impl StoreFormat {
     }
 
     /// The length of the numbers with which a key ends. The first of them is the row's timestamp.
-    fn key_suffix_bytes(self) -> usize {
+    pub(crate) fn key_suffix_bytes(self) -> usize {
         self.streams().map_or(0, StreamsStore::key_suffix_bytes)
     }
 
@@ -168,19 +168,26 @@ impl StoreFormat {
         key: &[u8],
         value: &'a [u8],
     ) -> Result<(Vec<u8>, &'a [u8], i64), Invalid> {
-        let foreign = || Invalid::new("a row is not one of Kafka Streams");
-        let (time, value) = value.split_first_chunk().ok_or_else(foreign)?;
-        let time = i64::from_be_bytes(*time);
+        let (time, value) = value.split_first_chunk().ok_or_else(foreign_row)?;
+        Ok((self.record_key(key)?, value, i64::from_be_bytes(*time)))
+    }
+
+    /// The same for the key alone.
+    pub(crate) fn record_key(self, key: &[u8]) -> Result<Vec<u8>, Invalid> {
         if !self.escapes_keys() {
-            return Ok((key.to_vec(), value, time));
+            return Ok(key.to_vec());
         }
-        let own_bytes = key.len().checked_sub(self.key_suffix_bytes()).ok_or_else(foreign)?;
+        let own_bytes = key.len().checked_sub(self.key_suffix_bytes()).ok_or_else(foreign_row)?;
         let (escaped, suffix) = key.split_at(own_bytes);
-        let escaped = escaped.strip_suffix(&[0x00, 0x01]).ok_or_else(foreign)?;
+        let escaped = escaped.strip_suffix(&[0x00, 0x01]).ok_or_else(foreign_row)?;
         let with_previous = escaped.iter().zip([&1].into_iter().chain(escaped));
         let own = with_previous.filter(|(_, previous)| **previous != 0).map(|(byte, _)| byte);
-        Ok((own.chain(suffix).copied().collect(), value, time))
+        Ok(own.chain(suffix).copied().collect())
     }
+}
+
+fn foreign_row() -> Invalid {
+    Invalid::new("a row is not one of Kafka Streams")
 }
 
 impl fmt::Display for StoreFormat {

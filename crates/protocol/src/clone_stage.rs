@@ -1,6 +1,9 @@
 //! How far a clone is, by its partitions' manifests.
 
-use crate::{ChangelogId, Invalid, Name, SnapshotId};
+use crate::{ChangelogId, Invalid, Name, PartitionId, SnapshotId};
+
+/// The store whose snapshots have the records that were in flight between a Kafka Streams job's tasks.
+pub const IN_FLIGHT_STORE: &str = "tidemark-in-flight";
 
 const RESERVED: &str = "reserved for a clone of ";
 
@@ -35,5 +38,12 @@ impl ChangelogId {
     /// Whether it is one of [`ChangelogId::reserved_for`].
     pub fn is_reserved(&self) -> bool {
         self.bytes().starts_with(RESERVED.as_bytes())
+    }
+}
+
+impl PartitionId {
+    /// Whether it is of the [`IN_FLIGHT_STORE`]. No task has that, and no changelog.
+    pub fn has_records_in_flight(&self) -> bool {
+        self.store.as_str() == IN_FLIGHT_STORE
     }
 }

@@ -26,7 +26,7 @@ mod timestamp_ceiling;
 mod trouble;
 mod waits;
 
-pub use crate::clone_stage::CloneStage;
+pub use crate::clone_stage::{CloneStage, IN_FLIGHT_STORE};
 pub use crate::family::{Family, Member, RangePrefix, Tag, longest_retention_ms};
 pub use crate::format_version::Format;
 pub use crate::grpc_codec::{Parcel, UNCOUNTED_MESSAGE_BYTES, sum_fields};

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_backup::{CLONE_ORIGIN, Copier, JobSnapshot, LogStart, Target};
-use tidemark_client::{Client, Error};
+use tidemark_backup::{CLONE_ORIGIN, Copier, LogStart, Target};
+use tidemark_client::{Client, Error, Range, Reader};
 use tidemark_env::Env;
 use tidemark_kafka::{CloneLogs, IfUndeclared, KafkaLog, input_of_clone};
 use tidemark_protocol::{Name, PartitionId};
@@ -54,10 +54,9 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         TakenIn::default(),
     )
     .await?;
-    let logs = make_logs(&client, &log, source.snapshot(), &clone, if_undeclared)
-        .await
-        .map_err(copy_error)?;
     let copier = Copier::new(&Env::system(), source);
+    let logs =
+        make_logs(&client, &log, &copier, &clone, if_undeclared).await.map_err(copy_error)?;
     let starts = log_rows(&copier, (&client, &clone), &logs).await.map_err(copy_error)?;
     let mut source = copier.into_source();
     source.inputs_mut().for_each(|input| *input = input_of_clone(input, &job, &clone));
@@ -81,15 +80,17 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
 async fn make_logs(
     client: &Client,
     log: &KafkaLog,
-    snapshot: &JobSnapshot,
+    copier: &Copier,
     clone: &Name,
     if_undeclared: IfUndeclared,
 ) -> Result<CloneLogs, Error> {
-    let _spinner = waiting("making the changelogs");
+    let (_spinner, snapshot) = (waiting("making the changelogs"), copier.snapshot());
     let stage = snapshot.clone_stage(client, clone).await?;
     let plan = log.plan_clone(clone, &snapshot.parts, stage, if_undeclared).await?;
     snapshot.reserve_clone(client, clone).await?;
-    Ok(plan.make().await?)
+    let Some(in_flight) = snapshot.in_flight() else { return plan.make(stream::empty()).await };
+    let make = async |reader: Reader| plan.make(reader.scan(Range::all()).await?.value).await;
+    copier.with_rows((client, clone), in_flight, make).await
 }
 
 /// Writes the snapshot's rows to the changelogs that are to have them. Returns where each partition's clone starts.
@@ -109,7 +110,7 @@ async fn log_rows(
         }
         Ok::<_, Error>((partition.clone(), logs.seal(partition).await?))
     };
-    let partitions = stream::iter(copier.snapshot().parts.keys()).map(log_partition);
+    let partitions = stream::iter(copier.snapshot().stores()).map(log_partition);
     let starts = partitions.buffer_unordered(CLONED_LOGS_AT_ONCE).try_collect().await?;
     logs.finish().await?;
     Ok(starts)

@@ -26,6 +26,10 @@ mod snapshot;
 mod snapshot_copy;
 #[cfg(any(feature = "kafka", feature = "lab"))]
 mod snapshot_create;
+#[cfg(feature = "kafka")]
+mod snapshot_cut;
+#[cfg(feature = "kafka")]
+mod split;
 mod state;
 mod status;
 mod stores;
@@ -68,6 +72,9 @@ pub enum Command {
     /// Make a new job that starts from a snapshot or a backup: a rollback, or a test on real state
     #[cfg(feature = "kafka")]
     Clone(clone::Args),
+    /// Make a new job with twice the partitions of a Kafka Streams job, and all its state
+    #[cfg(feature = "kafka")]
+    Split(split::Args),
     /// Show the input positions of a Rust job on Kafka, or keep, set or end them
     #[cfg(feature = "kafka")]
     Position(position::Args),
@@ -107,6 +114,8 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Restore(args) => restore::run(args),
         #[cfg(feature = "kafka")]
         Command::Clone(args) => clone::run(args),
+        #[cfg(feature = "kafka")]
+        Command::Split(args) => split::run(args),
         #[cfg(feature = "kafka")]
         Command::Position(args) => position::run(args),
         #[cfg(any(feature = "kafka", feature = "lab"))]

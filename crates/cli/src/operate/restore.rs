@@ -45,9 +45,9 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (client, mut logged) = (args.nodes.client()?, Vec::new());
     #[cfg(any(feature = "kafka", feature = "lab"))]
     let log = args.log.connect_if_named()?;
-    let mut confirm = |JobSnapshot { parts, .. }: &JobSnapshot| {
+    let mut confirm = |snapshot @ JobSnapshot { parts, .. }: &JobSnapshot| {
         logged.extend(parts.iter().filter(|(_, it)| !it.without_log).map(|(at, _)| at.clone()));
-        let partitions = parts.len();
+        let partitions = snapshot.stores().count();
         let drops = match drop_corrupt {
             true => {
                 " It first drops each one whose manifest is corrupt, with its snapshots and any \

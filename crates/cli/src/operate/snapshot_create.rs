@@ -29,6 +29,11 @@ pub struct Args {
     /// If a task is down and its stores lack its last commits, take them as they are, after --timeout
     #[arg(long)]
     allow_behind: bool,
+    // Spares such a job a pause of a second or two. Off since the snapshot then cannot roll a busy job back. Give it
+    // for frequent backups. See journal/clones-in-flight.md.
+    /// Do not pause a Kafka Streams job that has repartition topics. Unless that is idle, the snapshot cannot be cloned
+    #[arg(long)]
+    no_pause: bool,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -38,7 +43,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let Args { job, name, expire_after, allow_behind, output, log, nodes } = args;
+    let Args { job, name, expire_after, allow_behind, no_pause, output, log, nodes } = args;
     let (env, client, log) = (Env::system(), nodes.client()?, log.connect()?);
     let taker = SnapshotTaker {
         env: &env,
@@ -52,7 +57,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     if partitions.is_empty() {
         return Err(Exit::Absent.because(format!("there is no {job}")));
     }
-    let snapshot = take(&taker, &log, &partitions).await.map_err(log_work_error)?;
+    let snapshot = take(&taker, &log, &partitions, !no_pause).await.map_err(log_work_error)?;
     let unfinished = |error| {
         log_work_error(error)
             .context(format!("it may be unfinished: run `tidemark snapshot delete {job} {name}`"))
@@ -68,6 +73,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         && snapshot.parts.values().any(|it| it.cut().is_some_and(|cut| !cut.inputs.is_empty()));
     let facts = json!({
         "job": job, "snapshot": name, "partitions": partitions.len(), "obstacle": obstacle, "undeclared": undeclared,
+        "has_records_in_flight": snapshot.in_flight().is_some(),
     });
     output.print(&facts, || {
         let remark = match &obstacle {
@@ -76,6 +82,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
                 "\n{job} has not declared its topics, so `clone` will not roll it back to here unless you \
                  vouch for those. It declares them when it restarts with the present client, at format 3."
             ),
+            None if snapshot.in_flight().is_some() => ", with the records in flight".into(),
             None => String::new(),
         };
         format!(
@@ -86,25 +93,27 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+#[cfg_attr(not(feature = "kafka"), expect(unused_variables, reason = "only Streams jobs pause"))]
 async fn take(
     taker: &SnapshotTaker<'_>,
     log: &Log,
     partitions: &[PartitionId],
+    may_pause: bool,
 ) -> Result<JobSnapshot, Error> {
     let tasks = BTreeSet::from_iter(partitions.iter().map(|it| it.task.index));
     let bar = progress("tasks", Some(tasks.len() as u64));
-    let on_task = || bar.inc(1);
+    let take = async || {
+        bar.set_position(0);
+        taker.take(partitions, &|| bar.inc(1)).await
+    };
     match log {
         #[cfg(feature = "kafka")]
         Log::Kafka(log) => {
-            let declared = taker.client.describe_from_memory(&partitions[0]).await?.topology;
-            let mut before = log.job_inputs(&partitions[0]).await?;
-            before.extend(log.global_ends(&declared).await?);
-            let mut snapshot = taker.take(partitions, &on_task).await?;
-            log.complete_cuts(taker.client, before, &mut snapshot.parts).await?;
-            Ok(snapshot)
+            let cut =
+                super::snapshot_cut::KafkaCut { taker, log, first: &partitions[0], may_pause };
+            cut.take(take).await
         }
         #[cfg(feature = "lab")]
-        Log::StandIn(_) => taker.take(partitions, &on_task).await,
+        Log::StandIn(_) => take().await,
     }
 }

@@ -407,7 +407,7 @@ pub async fn an_inputs_first_commit_during_the_snapshot_is_an_obstacle(world: &W
     world.succeed("snapshot create novice first", "took").await;
     let mut snapshot = first_snapshot(world, "novice").await;
     snapshot.check_cut().unwrap();
-    world.log.complete_cuts(&world.client, before, &mut snapshot.parts).await.unwrap();
+    world.log.complete_cuts(&world.client, before, None, &mut snapshot.parts).await.unwrap();
     let refusal = snapshot.check_cut().unwrap_err().to_string();
     assert!(refusal.contains("began to read a partition of more.novice"), "{refusal}");
 }
@@ -421,7 +421,7 @@ pub async fn so_is_a_record_that_the_job_reads_and_purges_at_any_step_of_the_che
         let mut snapshot = snapshot.clone();
         {
             let mut check =
-                pin!(world.log.complete_cuts(&world.client, before, &mut snapshot.parts));
+                pin!(world.log.complete_cuts(&world.client, before, None, &mut snapshot.parts));
             if pause_after(wakes, check.as_mut()).await {
                 return assert!(wakes > 5, "it has hardly begun");
             }

@@ -238,7 +238,7 @@ pub async fn make_logs_by(
     let plan =
         log.plan_clone(&clone, &snapshot.parts, stage, IfUndeclared::RequireStandstill).await?;
     snapshot.reserve_clone(client, &clone).await?;
-    Ok(plan.make().await?)
+    plan.make(stream::empty()).await
 }
 
 async fn a_paused_clone_writes_nothing_after_another_has_finished(

@@ -1,6 +1,7 @@
 //! Gives a clone the input positions of its snapshot. It never moves a position that the clone has.
 
-use tidemark_client::LogError;
+use futures::Stream;
+use tidemark_client::{Error, LogError, Row};
 use tidemark_protocol::Name;
 
 use crate::KafkaLog;
@@ -47,10 +48,21 @@ impl CloneInputs {
         log: &KafkaLog,
         clone: &Name,
         producer: &CloneProducer,
-    ) -> Result<(), LogError> {
+        in_flight: impl Stream<Item = Result<Row, Error>> + Unpin,
+    ) -> Result<(), Error> {
         match self {
-            Self::Streams(offsets) => offsets.set_lacking(log, clone, producer).await,
-            Self::Rust(positions) => positions.save(log, clone, producer, &[]).await,
+            Self::Streams(offsets) => offsets.set_lacking(log, clone, producer, in_flight).await,
+            Self::Rust(positions) => Ok(positions.save(log, clone, producer, &[]).await?),
+        }
+    }
+
+    /// The job's topics whose counterparts get the records in flight.
+    pub(crate) async fn written_models(&self, log: &KafkaLog) -> Result<Vec<Topic>, LogError> {
+        match self {
+            Self::Streams(offsets) if offsets.has_records_in_flight => {
+                offsets.internal_models(log).await
+            }
+            _ => Ok(Vec::new()),
         }
     }
 

@@ -1,22 +1,29 @@
 //! The committed offsets of a Kafka Streams job's clone.
 //!
-//! The clone has repartition topics of its own, which begin empty. They get offsets all the same, since Streams
-//! keeps a task's stream time, and the windows that it has emitted, in the offsets' metadata.
+//! The clone has repartition topics of its own, which begin with the snapshot's records in flight. They get
+//! offsets too, since Streams keeps a task's stream time, and the windows that it has emitted, in their metadata.
+//! Records and offsets are written in one transaction, so the offsets record that this step is done.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures::{Stream, TryStreamExt};
 use rdkafka::TopicPartitionList;
-use tidemark_client::LogError;
+use rdkafka::message::{Header, OwnedHeaders};
+use tidemark_client::{Error, LogError, Row};
 use tidemark_protocol::wire::InputOffset;
 use tidemark_protocol::{Name, Offset, PartitionId};
 
 use crate::KafkaLog;
 use crate::clone::inputs::Comparison;
 use crate::clone::producer::CloneProducer;
+use crate::clone::row_batch::RowBatch;
+use crate::clone::topics::PlainRecord;
 use crate::connection::blocking_calls::{invalid, log_error};
 use crate::connection::group_offsets::{Offsets, add_offset, by_place, place, topics_of};
+use crate::cut::in_flight::RecordInFlight;
 use crate::cut::job_cut::{Parts, cuts};
 use crate::cut::job_topology::{JobTopology, is_named_internal};
+use crate::log::kafka_log::Topic;
 
 pub(crate) struct CloneOffsets {
     wanted: Offsets,
@@ -28,6 +35,7 @@ pub(crate) struct CloneOffsets {
     global_ends: Offsets,
     /// The clone's repartition topics, each with the job's.
     internal: BTreeMap<String, String>,
+    pub(crate) has_records_in_flight: bool,
     /// The job that is cloned, and what it had declared.
     job: Name,
     topology: Option<JobTopology>,
@@ -99,6 +107,7 @@ impl CloneOffsets {
             unplaced: Vec::new(),
             global_ends,
             internal,
+            has_records_in_flight: parts.keys().any(PartitionId::has_records_in_flight),
             job,
             topology,
             must_stand_at,
@@ -132,9 +141,12 @@ impl CloneOffsets {
         if let Some(moved) = known.values().find(|it| !is_wanted(it)) {
             return Ok(Some(format!("it has read {}", moved.topic)));
         }
-        for name in self.internal.keys() {
+        // The command's own records come with its offsets. A job that commits more also moves an offset.
+        let has_own =
+            |name: &String| self.has_records_in_flight && known.contains_key(&(name.clone(), 0));
+        for name in self.internal.keys().filter(|it| !has_own(it)) {
             if let Some(topic) = log.find(name).await?
-                && log.all_bounds(&topic).await?.iter().any(|&(_, end)| end > Offset::ZERO)
+                && log.has_had_committed_record(&topic).await?
             {
                 return Ok(Some(format!("it has written to {name}")));
             }
@@ -245,7 +257,8 @@ impl CloneOffsets {
         log: &KafkaLog,
         clone: &Name,
         producer: &CloneProducer,
-    ) -> Result<(), LogError> {
+        mut in_flight: impl Stream<Item = Result<Row, Error>> + Unpin,
+    ) -> Result<(), Error> {
         let (known, mut list) =
             (log.group_offsets(clone.as_str()).await?, TopicPartitionList::new());
         for input in self.wanted.values().filter(|it| !known.contains_key(&place(it))) {
@@ -256,14 +269,29 @@ impl CloneOffsets {
             return Ok(());
         }
         // Kafka takes no offset of a topic that does not exist.
-        for (name, model) in &self.internal {
-            let gone = || invalid(format!("{model} does not exist, and is the model for {name}"));
-            let model = log.find(model).await?.ok_or_else(gone)?;
+        for (name, model) in self.internal.keys().zip(self.internal_models(log).await?) {
             log.all_bounds(&log.find_or_create(name, &model, &[]).await?).await?;
         }
         producer.begin()?;
-        producer.send_offsets(clone, list).await?;
-        producer.commit().await
+        let mut batch = RowBatch::default();
+        while let Some(row) = in_flight.try_next().await? {
+            if let Some(full) = batch.push(row) {
+                send_in_flight(producer, clone, &known, full).await?;
+            }
+        }
+        send_in_flight(producer, clone, &known, batch).await?;
+        producer.send_offsets(clone.as_str(), list).await?;
+        Ok(producer.commit().await?)
+    }
+
+    /// The job's repartition topics.
+    pub(crate) async fn internal_models(&self, log: &KafkaLog) -> Result<Vec<Topic>, LogError> {
+        let mut models = Vec::new();
+        for (name, model) in &self.internal {
+            let gone = || invalid(format!("{model} does not exist, and is the model for {name}"));
+            models.push(log.find(model).await?.ok_or_else(gone)?);
+        }
+        Ok(models)
     }
 
     /// A job that has not named all its inputs may have been waiting for the first record of one.
@@ -302,5 +330,40 @@ impl CloneOffsets {
             }
         }
         Ok(self)
+    }
+}
+
+/// Leaves out the partitions whose offsets are `known`, since those have their records.
+async fn send_in_flight(
+    producer: &CloneProducer,
+    clone: &Name,
+    known: &Offsets,
+    batch: RowBatch,
+) -> Result<(), LogError> {
+    for row in &batch.rows {
+        let (place, record) = RecordInFlight::parse(clone, row)?;
+        if !known.contains_key(&place) {
+            let headers = record.headers.iter().fold(OwnedHeaders::new(), |all, it| {
+                all.insert(Header { key: &it.name, value: it.value.as_deref() })
+            });
+            let blank = PlainRecord::to(&place.0).partition(place.1.cast_signed());
+            let (key, payload) = (record.key.as_deref(), record.value.as_deref());
+            let sent = PlainRecord { key, payload, ..blank.timestamp(record.timestamp) };
+            drop(producer.send(sent.headers(headers))?);
+        }
+    }
+    producer.flush().await
+}
+
+impl KafkaLog {
+    /// The records of a command that was killed are not committed. Those that are purged were.
+    async fn has_had_committed_record(&self, topic: &Topic) -> Result<bool, LogError> {
+        let partitions = (0..topic.partitions).map(|index| (topic.clone(), index));
+        self.any(partitions.collect(), |shared, (topic, index)| {
+            let (start, end) = shared.bounds(&topic, index)?;
+            Ok(start > Offset::ZERO
+                || shared.first_record(&topic, index, start..end, |_| ())?.is_some())
+        })
+        .await
     }
 }

@@ -1,13 +1,14 @@
 //! What `tidemark clone` does in Kafka, and in which order.
 //!
-//! It checks all that it can before the clone's partitions are reserved. Then come the input positions, the
-//! changelogs with their marks, and the rows. So a changelog with marks shows that the positions were set before
+//! It checks all that it can before the clone's partitions are reserved. Then come the input positions with the records
+//! in flight, the changelogs with their marks, and the rows. So a changelog with marks shows that the positions were set before
 //! any task could move them.
 
 use std::collections::BTreeMap;
 
+use futures::Stream;
 use futures::future::try_join_all;
-use tidemark_client::LogError;
+use tidemark_client::{Error, LogError, Row};
 use tidemark_protocol::{CloneStage, Name, PartitionId, wire};
 
 use crate::clone::inputs::CloneInputs;
@@ -38,7 +39,7 @@ impl KafkaLog {
         if_undeclared: IfUndeclared,
     ) -> Result<ClonePlan, LogError> {
         let mut changelogs = BTreeMap::new();
-        for (partition, part) in parts {
+        for (partition, part) in parts.iter().filter(|(it, _)| !it.has_records_in_flight()) {
             let store = &partition.store;
             if !changelogs.contains_key(store) {
                 let model = self.topic(partition).await?;
@@ -66,14 +67,18 @@ impl KafkaLog {
 
 impl ClonePlan {
     /// Sets the input positions and makes the changelogs, or what an earlier call has left of that. The clone's
-    /// partitions must have been reserved.
-    pub async fn make(mut self) -> Result<CloneLogs, LogError> {
-        let work = format!("{}-inputs", self.clone);
-        let producer = CloneProducer::fence(&self.log, &work, &[]).await?;
+    /// partitions must have been reserved. `in_flight` has the rows of the snapshot's records in flight.
+    pub async fn make(
+        mut self,
+        in_flight: impl Stream<Item = Result<Row, Error>> + Unpin,
+    ) -> Result<CloneLogs, Error> {
+        let (work, written) =
+            (format!("{}-inputs", self.clone), self.inputs.written_models(&self.log));
+        let producer = CloneProducer::fence(&self.log, &work, &written.await?).await?;
         self.stage = self.stage.max(CloneStage::Reserved);
         // Again, since another command may have finished before the fence.
         self.check().await?;
-        self.inputs.set_lacking(&self.log, &self.clone, &producer).await?;
+        self.inputs.set_lacking(&self.log, &self.clone, &producer, in_flight).await?;
         // And again, since a job that has just started may have taken other positions.
         let has_run = self.check().await?;
         let Self { log, clone, changelogs, inputs, .. } = self;

@@ -1,4 +1,4 @@
-//! The transactions of `tidemark clone`, and of `export`, which copies rows to a changelog too.
+//! The transactions of `tidemark clone`, and of `split` and `export`, which copy rows to a changelog too.
 //!
 //! A command may be paused while another finishes its work, and the job starts. So a command first fences the
 //! others, then looks at what is lacking, and then writes that in a transaction.
@@ -9,7 +9,6 @@ use rdkafka::TopicPartitionList;
 use rdkafka::consumer::Consumer;
 use rdkafka::producer::{DeliveryFuture, FutureProducer, Producer};
 use tidemark_client::LogError;
-use tidemark_protocol::Name;
 
 use crate::KafkaLog;
 use crate::clone::topics::PlainRecord;
@@ -19,7 +18,8 @@ use crate::positions::producer::batch_bytes;
 
 pub(crate) struct CloneProducer {
     log: KafkaLog,
-    producer: Arc<Disposable<FutureProducer>>,
+    /// Only the drop takes it.
+    producer: Option<Arc<Disposable<FutureProducer>>>,
 }
 
 impl CloneProducer {
@@ -38,23 +38,27 @@ impl CloneProducer {
             producer.init_transactions(shared.config.timeout).map_err(log_error)?;
             Ok(Arc::new(producer))
         });
-        Ok(Self { producer: producer.await?, log: log.clone() })
+        Ok(Self { producer: Some(producer.await?), log: log.clone() })
+    }
+
+    fn producer(&self) -> &Arc<Disposable<FutureProducer>> {
+        self.producer.as_ref().expect("it has not been dropped")
     }
 
     pub(crate) fn begin(&self) -> Result<(), LogError> {
-        self.producer.begin_transaction().map_err(log_error)
+        self.producer().begin_transaction().map_err(log_error)
     }
 
     pub(crate) fn send(&self, record: PlainRecord<'_>) -> Result<DeliveryFuture, LogError> {
-        self.producer.send_result(record).map_err(|(error, _)| log_error(error))
+        self.producer().send_result(record).map_err(|(error, _)| log_error(error))
     }
 
     pub(crate) async fn send_offsets(
         &self,
-        group: &Name,
+        group: &str,
         offsets: TopicPartitionList,
     ) -> Result<(), LogError> {
-        let (producer, group) = (self.producer.clone(), self.log.shared.group(group.as_str())?);
+        let (producer, group) = (self.producer().clone(), self.log.shared.group(group)?);
         let send = self.log.call(move |shared| {
             let group =
                 group.group_metadata().ok_or_else(|| invalid("the group has no metadata"))?;
@@ -65,8 +69,14 @@ impl CloneProducer {
         send.await
     }
 
+    /// Waits until its queue is empty.
+    pub(crate) async fn flush(&self) -> Result<(), LogError> {
+        let producer = self.producer().clone();
+        self.log.call(move |it| producer.flush(it.config.timeout).map_err(log_error)).await
+    }
+
     pub(crate) async fn abort(&self) -> Result<(), LogError> {
-        let producer = self.producer.clone();
+        let producer = self.producer().clone();
         self.log
             .call(move |it| producer.abort_transaction(it.config.timeout).map_err(log_error))
             .await
@@ -74,9 +84,17 @@ impl CloneProducer {
 
     /// Fails unless every record was written.
     pub(crate) async fn commit(&self) -> Result<(), LogError> {
-        let producer = self.producer.clone();
+        let producer = self.producer().clone();
         self.log
             .call(move |it| producer.commit_transaction(it.config.timeout).map_err(log_error))
             .await
+    }
+}
+
+impl Drop for CloneProducer {
+    /// A close takes 100 ms, and a command has a producer for each partition.
+    fn drop(&mut self) {
+        let producer = self.producer.take();
+        tokio::task::spawn_blocking(move || drop(producer));
     }
 }

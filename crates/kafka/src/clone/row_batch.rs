@@ -1,10 +1,10 @@
-//! Turns a Kafka Streams store's rows back into changelog records, for `rows` and `export`.
+//! Turns a Kafka Streams store's rows back into changelog records, for a clone, a split and an export.
 
 use std::ffi::CStr;
 
 use rdkafka::message::Header;
 use rdkafka::producer::DeliveryFuture;
-use tidemark_client::{Error, Row};
+use tidemark_client::{Error, LogError, Row};
 
 use crate::StoreFormat;
 use crate::clone::producer::CloneProducer;
@@ -48,14 +48,24 @@ impl RowBatch {
         producer.begin()?;
         self.rows.iter().try_fold(None, |_, row| {
             let (key, value, time) = format.record(&row.key, &row.value)?;
-            let mut record = blank().key(&key[..]).payload(value);
-            if format == StoreFormat::Buffer {
-                record = with_header(record, BUFFER_VERSION.0, BUFFER_VERSION.1);
-            }
-            Ok(Some(producer.send(match time {
-                0 => with_header(record, TIME_ZERO, b"0").timestamp(1),
-                time => record.timestamp(time),
-            })?))
+            Ok(Some(send_record(producer, format, blank(), (&key, Some(value), time))?))
         })
     }
+}
+
+/// Sends a key, its value and its time in a `blank` record of a changelog. Without a value it is a delete.
+pub(crate) fn send_record<'a>(
+    producer: &CloneProducer,
+    format: StoreFormat,
+    blank: PlainRecord<'a>,
+    (key, payload, time): (&'a [u8], Option<&'a [u8]>, i64),
+) -> Result<DeliveryFuture, LogError> {
+    let mut record = PlainRecord { payload, ..blank.key(key) };
+    if format == StoreFormat::Buffer && payload.is_some() {
+        record = with_header(record, BUFFER_VERSION.0, BUFFER_VERSION.1);
+    }
+    producer.send(match time {
+        0 => with_header(record, TIME_ZERO, b"0").timestamp(1),
+        time => record.timestamp(time),
+    })
 }

@@ -13,8 +13,8 @@ use tidemark_client::{Changelog, Error, LogError, Row};
 use tidemark_protocol::{ChangelogId, KeyRange, Offset, PartitionId, TaskId};
 
 use crate::clone::producer::CloneProducer;
-use crate::clone::row_batch::{RowBatch, with_header};
-use crate::clone::topics::{CloneLogs, marked_record};
+use crate::clone::row_batch::RowBatch;
+use crate::clone::topics::CloneLogs;
 use crate::connection::blocking_calls::{invalid, retry_async};
 use crate::log::headers::AFTER_MARKS;
 
@@ -101,8 +101,7 @@ impl CloneLogs {
         rows: RowBatch,
     ) -> Result<(), Error> {
         let ((log, topic), index) = (&self.stores[&partition.store], partition.task.index);
-        let blank = || with_header(marked_record(log, index), ROW_OF, &topic.id);
-        rows.send(producer, log.model.format, blank)?;
+        rows.send(producer, log.model.format, || log.row_record(topic, index))?;
         Ok(producer.commit().await?)
     }
 

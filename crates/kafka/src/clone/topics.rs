@@ -42,6 +42,17 @@ impl ClonedLog {
         Self { takes_rows: model.format != StoreFormat::Plain, model, name, origin }
     }
 
+    /// The same for a split. The Java client knows such a mark by how it begins.
+    pub(crate) fn of_split(new: &Name, first: &PartitionId, id: u64, model: Topic) -> Self {
+        let log = Self::new(new, first, id, model);
+        Self { origin: format!("split {}", log.origin), ..log }
+    }
+
+    /// A record for partition `index` of its `topic`, which still needs a row's key and value.
+    pub(crate) fn row_record(&self, topic: &Topic, index: u32) -> PlainRecord<'_> {
+        with_header(marked_record(self, index), ROW_OF, &topic.id)
+    }
+
     /// What the header of each record says that the command writes.
     pub(crate) fn mark(&self) -> String {
         format!("{}{}", self.origin, if self.takes_rows { WITH_ROWS } else { "" })
@@ -74,7 +85,7 @@ pub(crate) fn not_of_this_clone(log: &ClonedLog) -> LogError {
 pub(crate) type PlainRecord<'a> = FutureRecord<'a, [u8], [u8]>;
 
 /// One that tells whose clone it is. It still needs a key and a value.
-pub(crate) fn marked_record(log: &ClonedLog, index: u32) -> PlainRecord<'_> {
+fn marked_record(log: &ClonedLog, index: u32) -> PlainRecord<'_> {
     let record = FutureRecord::to(&log.name).partition(index.cast_signed());
     with_header(record, MARK, log.mark().as_bytes())
 }

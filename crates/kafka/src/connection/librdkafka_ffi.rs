@@ -167,10 +167,12 @@ pub(crate) fn describe_settings(
     }
 }
 
-/// All that a consumer group has committed. It does not wait for transactions that are open.
+/// All that a consumer group has committed. If they `must_be_stable`, it fails while an open transaction has
+/// replaced any.
 pub(crate) fn group_offsets(
     client: &Client<impl ClientContext>,
     group: &str,
+    must_be_stable: bool,
     timeout: Duration,
 ) -> Result<Vec<InputOffset>, LogError> {
     let silent = || LogError::Unavailable(format!("Kafka did not tell the offsets of {group}"));
@@ -181,12 +183,20 @@ pub(crate) fn group_offsets(
         let asked =
             Owned::new(asked, c::rd_kafka_ListConsumerGroupOffsets_destroy).ok_or_else(silent)?;
         let mut asked = asked.0.as_ptr();
+        let kind = c::rd_kafka_admin_op_t::RD_KAFKA_ADMIN_OP_LISTCONSUMERGROUPOFFSETS;
+        let options = c::rd_kafka_AdminOptions_new(client.native_ptr(), kind);
+        let options = Owned::new(options, c::rd_kafka_AdminOptions_destroy).ok_or_else(silent)?;
+        // It fails only for another kind of request.
+        c::rd_kafka_AdminOptions_set_require_stable_offsets(
+            options.0.as_ptr(),
+            must_be_stable.into(),
+        );
         let send = |queue| {
             c::rd_kafka_ListConsumerGroupOffsets(
                 client.native_ptr(),
                 &mut asked,
                 1,
-                ptr::null(),
+                options.0.as_ptr(),
                 queue,
             )
         };
@@ -325,6 +335,22 @@ impl<'a> Polled<'a> {
     pub(crate) fn timestamp(&self) -> i64 {
         // SAFETY: the timestamp's type is optional.
         unsafe { c::rd_kafka_message_timestamp(self.fields(), ptr::null_mut()) }
+    }
+
+    /// All of them, in their order.
+    pub(crate) fn headers(&self) -> Vec<(String, Option<&[u8]>)> {
+        let mut headers = ptr::null_mut();
+        // SAFETY: as in `header`. Each index is below the count.
+        unsafe {
+            c::rd_kafka_message_headers(self.fields(), &mut headers);
+            let count = if headers.is_null() { 0 } else { c::rd_kafka_header_cnt(headers) };
+            let header = |index| {
+                let (mut name, mut value, mut len) = (ptr::null(), ptr::null(), 0);
+                c::rd_kafka_header_get_all(headers, index, &mut name, &mut value, &mut len);
+                (string(name), bytes(value, len))
+            };
+            (0..count).map(header).collect()
+        }
     }
 
     pub(crate) fn header(&self, name: &CStr) -> Option<&[u8]> {

@@ -1,8 +1,8 @@
 //! Makes one cut of a job from those of its tasks, or finds the *obstacle* to a clone of it.
 //!
 //! Each task takes its snapshot at a commit of its own. Together those are a consistent cut of the job only if all
-//! logged state is in the snapshot, every input has a position, and no record is on its way between tasks.
-//! Whatever cannot be told is an obstacle.
+//! logged state is in the snapshot, every input has a position, and each record on its way between tasks is
+//! known. Whatever cannot be told is an obstacle.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +13,7 @@ use tidemark_protocol::{Name, PartitionId};
 use crate::connection::group_offsets::{Offsets, by_place, place};
 use crate::cut::job_inputs::changelog_of;
 use crate::cut::job_topology::JobTopology;
+use crate::cut::standstill::Standstill;
 use crate::{KafkaLog, StoreFormat};
 
 pub(crate) type Parts = BTreeMap<PartitionId, wire::Snapshot>;
@@ -31,17 +32,24 @@ struct StreamsCut<'a> {
 impl KafkaLog {
     /// Completes the cuts of a job's snapshot, with the offsets of the tasks that have no store, and with any reason
     /// why it cannot be cloned. `before` are the [job's inputs](Self::job_inputs) and
-    /// [global ends](Self::global_ends) from before it was taken.
+    /// [global ends](Self::global_ends) from before it was taken. If the job has stood `still` since, it is no
+    /// obstacle that records were in flight.
     pub async fn complete_cuts(
         &self,
         client: &Client,
         before: Vec<InputOffset>,
+        still: Option<&Standstill>,
         parts: &mut Parts,
     ) -> Result<(), Error> {
         let Some(first) = parts.keys().next().cloned() else { return Ok(()) };
         let obstacle = match self.topic(&first).await?.format {
             StoreFormat::Plain => self.lacking_rust_store(&first.task.job, parts).await?,
-            _ => StreamsCut::new(self, client, by_place(before), parts).await?.complete().await?,
+            _ => {
+                StreamsCut::new(self, client, by_place(before), parts)
+                    .await?
+                    .complete(still)
+                    .await?
+            }
         };
         if let Some(obstacle) = obstacle {
             cuts_mut(parts).for_each(|cut| cut.obstacle.clone_from(&obstacle));
@@ -96,13 +104,13 @@ impl<'a> StreamsCut<'a> {
         Ok(Self { log, parts, topology, before, after })
     }
 
-    async fn complete(mut self) -> Result<Obstacle, LogError> {
+    async fn complete(mut self, still: Option<&Standstill>) -> Result<Obstacle, LogError> {
         let mut obstacle = self.lacking_store().await?.or_else(|| self.first_commit());
         if obstacle.is_none() {
             obstacle = self.add_other_inputs().await?;
         }
         if obstacle.is_none() {
-            obstacle = self.records_between_tasks().await?;
+            obstacle = self.records_between_tasks(still).await?;
         }
         let advice = match self.topology.declarations {
             0 => {
@@ -199,9 +207,14 @@ impl<'a> StreamsCut<'a> {
         Ok(None)
     }
 
-    async fn records_between_tasks(&self) -> Result<Obstacle, LogError> {
+    async fn records_between_tasks(
+        &self,
+        still: Option<&Standstill>,
+    ) -> Result<Obstacle, LogError> {
+        let watched = still.filter(|_| self.topology.is_transactional).map(|it| &it.ends);
         for writer in &self.topology.subtopologies {
             let mut topics = self.topology.inputs_written_by(writer);
+            topics.retain(|it| watched.is_none_or(|ends| !ends.contains_key(&(it.clone(), 0))));
             let Some(link) = topics.first().cloned() else { continue };
             // Without transactions, the next task may have committed a record whose source is not committed.
             if !self.topology.is_transactional {

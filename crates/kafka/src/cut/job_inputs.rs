@@ -149,7 +149,7 @@ impl KafkaLog {
         let ask = || {
             let group = group.to_owned();
             self.call(move |it| {
-                group_offsets(it.admin.inner(), &group, it.config.attempt_timeout())
+                group_offsets(it.admin.inner(), &group, false, it.config.attempt_timeout())
             })
         };
         retry_async(self.shared.config.timeout, ask).await.map(by_place)

@@ -30,6 +30,7 @@ pub(crate) struct JobTopology {
     pub(crate) subtopologies: Vec<Subtopology>,
     pub(crate) is_transactional: bool,
     pub(crate) reads_by_pattern: bool,
+    pub(crate) can_pause: bool,
     global_inputs: BTreeSet<String>,
     /// How many different declarations it has. They differ during a deploy, and for a store that was given up.
     pub(crate) declarations: usize,
@@ -46,6 +47,7 @@ impl JobTopology {
         let mut joined = Self {
             is_transactional: all.iter().all(|it| it.is_transactional),
             reads_by_pattern: all.iter().any(|it| it.reads_by_pattern),
+            can_pause: all.iter().all(|it| it.can_pause),
             global_inputs: all.iter().flat_map(|it| it.global_inputs.clone()).collect(),
             declarations: all.len(),
             subtopologies: all.into_iter().flat_map(|it| it.subtopologies).collect(),
@@ -125,6 +127,7 @@ impl KafkaLog {
             subtopologies,
             is_transactional,
             reads_by_pattern: false,
+            can_pause: false,
             global_inputs: BTreeSet::new(),
             declarations: 0,
         })

@@ -21,9 +21,10 @@ use crate::connection::config::Isolation;
 use crate::connection::failures::ConnectionFailures;
 use crate::connection::librdkafka_ffi::{Polled, describe_topic};
 use crate::constants::{
-    CALL_RETRY_DELAY, MAX_CONCURRENT_POSITION_READS, NEW_TOPIC_TIMEOUT, POSITION_SEARCH_FACTOR,
+    CALL_RETRY_DELAY, FETCH_WAIT, MAX_CONCURRENT_POSITION_READS, NEW_TOPIC_TIMEOUT,
+    POSITION_SEARCH_FACTOR,
 };
-use crate::log::consumer_pool::{ConsumerPool, Position};
+use crate::log::consumer_pool::{ConsumerPool, GROUP, Position};
 use crate::log::headers::{TIME_HEADER, is_late_mark, is_of_buffer, time_of};
 use crate::store_format::Scratch;
 use crate::{KafkaConfig, StoreFormat};
@@ -58,6 +59,7 @@ pub(crate) struct Shared {
     pub(crate) position_reads: Semaphore,
     /// A consumer for each group whose offsets have been read or written.
     groups: Mutex<BTreeMap<String, Arc<Disposable<BaseConsumer>>>>,
+    uncommitted_consumer: Mutex<Option<Arc<Disposable<BaseConsumer>>>>,
 }
 
 #[derive(Clone)]
@@ -156,6 +158,14 @@ impl Shared {
         Ok(groups[name].clone())
     }
 
+    /// It is only asked where partitions end, open transactions included.
+    pub(crate) fn uncommitted_consumer(&self) -> Result<Arc<Disposable<BaseConsumer>>, LogError> {
+        let mut kept = self.uncommitted_consumer.lock();
+        let make = || self.config.consumer_with_wait(GROUP, FETCH_WAIT, Isolation::Uncommitted);
+        let consumer = kept.take().map_or_else(|| make().map(Arc::new), Ok)?;
+        Ok(kept.insert(consumer).clone())
+    }
+
     /// The first offset, and the last stable offset.
     pub(crate) fn bounds(&self, topic: &Topic, index: u32) -> Result<(Offset, Offset), LogError> {
         self.bounds_for(self.admin.inner(), topic, index)
@@ -186,6 +196,26 @@ impl Shared {
         Ok(Extent { id, intact_from: start, replay_from: may_replay.then_some(start), end })
     }
 
+    /// Gives `take` committed records from the start of the decided `offsets`, for as long as it wants more, or
+    /// until the call has taken long. Returns the offset that it has come to, which is a later one.
+    pub(crate) fn read_some(
+        &self,
+        topic: &Topic,
+        index: u32,
+        offsets: Range<Offset>,
+        mut take: impl FnMut(&Polled<'_>) -> Result<bool, LogError>,
+    ) -> Result<Offset, LogError> {
+        let since = Instant::now();
+        while since.elapsed() < self.config.timeout {
+            let position = topic.position(index, offsets.start);
+            let reached = self.consumers.read(self, position, offsets.end, &mut take)?;
+            if reached > offsets.start {
+                return Ok(reached);
+            }
+        }
+        Err(LogError::Unavailable(format!("{} gives no records", topic.name)))
+    }
+
     /// What `look` makes of the first committed record among the decided `offsets`.
     pub(crate) fn first_record<T>(
         &self,
@@ -194,13 +224,9 @@ impl Shared {
         mut offsets: Range<Offset>,
         look: impl Fn(&Polled<'_>) -> T,
     ) -> Result<Option<T>, LogError> {
-        let (mut found, since) = (None, Instant::now());
+        let mut found = None;
         while found.is_none() && !offsets.is_empty() {
-            if since.elapsed() >= self.config.timeout {
-                return Err(LogError::Unavailable(format!("{} gives no records", topic.name)));
-            }
-            let position = topic.position(index, offsets.start);
-            offsets.start = self.consumers.read(self, position, offsets.end, |polled| {
+            offsets.start = self.read_some(topic, index, offsets.clone(), |polled| {
                 found = Some(look(polled));
                 Ok(false)
             })?;
@@ -331,6 +357,7 @@ impl KafkaLog {
             topics: Mutex::default(),
             position_reads: Semaphore::new(MAX_CONCURRENT_POSITION_READS),
             groups: Mutex::default(),
+            uncommitted_consumer: Mutex::default(),
         };
         Ok(Self { shared: Arc::new(shared), checkpoint: None })
     }

@@ -172,6 +172,17 @@ impl Sequence<'_> {
         self.read_job(&clone).await
     }
 
+    /// Only a Kafka Streams job can be split: `GrowthTrialTest` kills and repeats that. Here it must be refused,
+    /// and change nothing.
+    pub async fn split_job(&mut self, job: &str) -> Result<()> {
+        let (place, new) = (self.pick_place(job, false), format!("{job}-halves"));
+        let ran = self.attempt(&format!("split {job} {} {new}", place.name)).await?;
+        ensure!(!ran.is_ok(), "a Rust job was split");
+        let made = self.site.client.partitions(&new.parse()?).await?;
+        ensure!(made.is_empty(), "a split that was refused has made {made:?}");
+        Ok(())
+    }
+
     pub async fn drop_stores(&mut self, job: &str) -> Result<()> {
         let (target, snapshots) = (self.pick_target(job), self.pick(&["keep", "keep", "delete"]));
         let ran = self.attempt(&format!("drop {target} --yes --snapshots {snapshots}")).await?;

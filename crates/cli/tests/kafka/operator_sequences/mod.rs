@@ -49,6 +49,7 @@ impl Sequence<'_> {
             self.step().await?;
         }
         for job in self.model.ready.clone() {
+            self.split_job(&job).await?;
             self.read_job(&job).await?;
         }
         self.restore_every_backup().await

@@ -22,7 +22,7 @@ final class CommittedRecords implements AutoCloseable {
   private final Map<String, List<String>> origins = new HashMap<>();
 
   private final KafkaConsumer<String, String> consumer;
-  private final TopicPartition partition;
+  private TopicPartition partition;
 
   CommittedRecords(String kafka, TopicPartition partition) {
     Map<String, Object> config =
@@ -41,10 +41,25 @@ final class CommittedRecords implements AutoCloseable {
 
   /** Reads to the end, and returns how many records that took. */
   long readOn() {
-    long end = consumer.endOffsets(List.of(partition)).get(partition);
+    return readUntil(consumer.endOffsets(List.of(partition)).get(partition));
+  }
+
+  /** Keeps only the records below {@code end}, and goes on with another job's output. */
+  void goOnWith(long end, TopicPartition next) {
+    readUntil(end);
+    partition = next;
+    consumer.assign(List.of(partition));
+    consumer.seekToBeginning(List.of(partition));
+  }
+
+  private long readUntil(long end) {
     long count = 0;
     while (consumer.position(partition) < end) {
       for (var record : consumer.poll(Duration.ofMillis(200))) {
+        if (record.offset() >= end) {
+          consumer.seek(partition, end);
+          break;
+        }
         count++;
         if (record.key().startsWith(BasketTopology.LAST)) {
           byKey.remove(record.key());

@@ -5,6 +5,7 @@ import dev.tidemark.example.payments.PaymentsJob;
 import dev.tidemark.example.payments.Workload;
 import dev.tidemark.example.pipeline.Pipeline;
 import dev.tidemark.streams.Tidemark;
+import dev.tidemark.streams.TidemarkConfig;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +73,8 @@ final class JobInstance {
     if (!isPipeline) {
       props.put("session.timeout.ms", "6000");
       props.put("heartbeat.interval.ms", "500");
+    } else {
+      props.put(TidemarkConfig.SPLIT_RULES, Pipeline.SPLIT_RULES);
     }
     // Before 4.2, only this makes an instance leave its group when it closes.
     props.put("internal.leave.group.on.close", true);
@@ -117,7 +120,9 @@ final class JobInstance {
                             name ->
                                 isPipeline
                                     ? Pipeline.topology(
-                                        FraudTopology.output(job), nodes.isPresent())
+                                        options.find("input").orElse(""),
+                                        FraudTopology.output(job),
+                                        nodes.isPresent())
                                     : BasketTopology.topology(job, nodes.isPresent())))
             .orElseGet(() -> FraudTopology.topology(job, input, nodes.isPresent(), hasSprees));
     if (nodes.isPresent() && operator.filter(Job::isOptIn).isPresent()) {

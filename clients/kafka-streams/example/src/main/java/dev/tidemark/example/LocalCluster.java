@@ -240,6 +240,18 @@ final class LocalCluster extends ProcessGroup {
         job + " to commit " + events + " events; see " + dir, () -> committed(job) >= events);
   }
 
+  /** Waits until the job has committed all that these {@code topics} have now. */
+  void awaitAllOf(String job, List<String> topics) throws Exception {
+    for (String topic : topics) {
+      for (var end : ends(topic).entrySet()) {
+        var partition = new TopicPartition(topic, end.getKey());
+        Wait.until(
+            job + " to commit " + partition + "; see " + dir,
+            () -> committedOffsets(job).getOrDefault(partition, 0L) >= end.getValue());
+      }
+    }
+  }
+
   @Override
   public synchronized void close() {
     if (admin != null) {

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
@@ -26,7 +25,6 @@ final class PipelineTrial implements AutoCloseable {
   private static final String REFERENCE = "reference";
   private static final int PARTITIONS = 4;
   private static final List<String> STREAMS = List.of(Pipeline.PAYMENTS, Pipeline.APPROVALS);
-  private static final int SENDS_PER_SECOND = 20;
 
   private enum Strike {
     KILL,
@@ -38,7 +36,6 @@ final class PipelineTrial implements AutoCloseable {
   private final LocalCluster cluster;
   private final PipelineInput input;
   private final List<ChildProcess> instances = new ArrayList<>();
-  private volatile boolean isFlowing = true;
 
   private PipelineTrial(Options options) throws Exception {
     this.options = options;
@@ -54,6 +51,7 @@ final class PipelineTrial implements AutoCloseable {
     input =
         new PipelineInput(
             cluster.kafka,
+            List.of(""),
             options.number("cards", 100_000),
             options.number("spacing-ms", 20),
             options.number("seed", 1));
@@ -97,7 +95,7 @@ final class PipelineTrial implements AutoCloseable {
     input.send(options.number("backlog", 100_000));
     start(JOB);
     timeBacklog(JOB, "Tidemark");
-    var flow = CompletableFuture.runAsync(this::flow, task -> new Thread(task).start());
+    var flow = new PipelineFlow(input, options.number("rate", 300));
     ChildProcess struck = null;
     for (var strike : strikes) {
       if (struck == null || !struck.isAlive()) {
@@ -108,21 +106,10 @@ final class PipelineTrial implements AutoCloseable {
       awaitInput(JOB);
       strike(strike, struck);
     }
-    isFlowing = false;
-    flow.get();
+    flow.stop();
     awaitInput(JOB);
     input.finish();
     awaitInput(JOB);
-  }
-
-  private void flow() {
-    long start = System.nanoTime();
-    long before = input.payments();
-    while (isFlowing) {
-      long due = before + (System.nanoTime() - start) * options.number("rate", 300) / 1_000_000_000;
-      input.send((int) (due - input.payments()));
-      Wait.pause(Duration.ofSeconds(1).dividedBy(SENDS_PER_SECOND));
-    }
   }
 
   private void strike(Strike strike, ChildProcess instance) throws Exception {
@@ -168,14 +155,7 @@ final class PipelineTrial implements AutoCloseable {
 
   /** Waits until the job has committed all the input that there is now. */
   private void awaitInput(String job) throws Exception {
-    for (String topic : Pipeline.TOPICS) {
-      for (var end : cluster.ends(topic).entrySet()) {
-        var partition = new TopicPartition(topic, end.getKey());
-        Wait.until(
-            job + " to commit " + partition + "; see " + cluster.dir,
-            () -> cluster.committedOffsets(job).getOrDefault(partition, 0L) >= end.getValue());
-      }
-    }
+    cluster.awaitAllOf(job, Pipeline.TOPICS);
   }
 
   private AuditResult compare() throws Exception {
@@ -200,7 +180,6 @@ final class PipelineTrial implements AutoCloseable {
 
   @Override
   public void close() {
-    isFlowing = false;
     input.close();
     cluster.close();
   }

@@ -16,6 +16,8 @@ import dev.tidemark.streams.migration.BuiltStores;
 import dev.tidemark.streams.migration.CheckpointFiles;
 import dev.tidemark.streams.migration.StoreMoves;
 import dev.tidemark.streams.migration.UnloggedStores;
+import dev.tidemark.streams.rows.RowLayout;
+import dev.tidemark.streams.rows.SplitRules;
 import dev.tidemark.streams.rows.StoreSpec;
 import dev.tidemark.streams.stores.RemoteBuffer;
 import dev.tidemark.streams.thread.AdminWrapper;
@@ -206,10 +208,11 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
       var topology = TopologyInternals.ofConsumer(consumerConfig);
       moves = topology == null ? null : new StoreMoves(contexts.worker, topology, stores.keySet());
       if (topology != null) {
-        var shownForMs = new HashMap<String, Long>();
-        stores.forEach((name, spec) -> shownForMs.put(settings.changelog(name), spec.shownForMs()));
-        contexts.worker.changelogs.topology =
-            new JobTopology(topology, settings.transactional(), shownForMs)::declaration;
+        var job = new JobTopology(topology, settings.transactional(), declaredStores(topology));
+        contexts.worker.changelogs.topology = job::declaration;
+        if (settings.transactional()) {
+          job.firstRepartitionTopic().ifPresent(contexts.worker.pauses::listen);
+        }
       }
     }
     contexts.worker.threads = threads;
@@ -218,6 +221,20 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
       context.listeners.add(0, moves.guarding(context));
     }
     return context;
+  }
+
+  /** By changelog. */
+  private Map<String, JobTopology.Store> declaredStores(InternalTopologyBuilder topology) {
+    var declared = new HashMap<String, JobTopology.Store>();
+    for (var spec : stores.values()) {
+      var own =
+          spec.layout() == RowLayout.BUFFER
+              ? SplitRules.ofBuffer(Suppression.windowBytes(topology, spec.name()))
+              : SplitRules.of(spec);
+      var rule = config.splitRules.getOrDefault(spec.name(), own);
+      declared.put(settings.changelog(spec.name()), new JobTopology.Store(spec.shownForMs(), rule));
+    }
+    return declared;
   }
 
   private synchronized void leave() {

@@ -11,9 +11,11 @@ import dev.tidemark.client.Credentials;
 import dev.tidemark.client.DirectMemory;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.SpillConfig;
+import dev.tidemark.client.Wire;
 import dev.tidemark.streams.assignment.InstanceZone;
 import dev.tidemark.streams.config.JobSettings;
 import dev.tidemark.streams.internals.StreamsVersion;
+import dev.tidemark.streams.rows.SplitRules;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -65,6 +67,9 @@ public final class TidemarkConfig extends AbstractConfig {
    * Name one only if the job can do without its rows. See journal/weaker-modes-are-chosen.md.
    */
   public static final String ALLOW_UNLOGGED_LOSS = JobSettings.ALLOW_UNLOGGED_LOSS;
+
+  /** Where {@code tidemark split} sends the rows of the job's own stores: see docs/split.md. */
+  public static final String SPLIT_RULES = SplitRules.SETTING;
 
   public static final String CLIENT_SUPPLIER = "tidemark.client.supplier";
 
@@ -138,6 +143,7 @@ public final class TidemarkConfig extends AbstractConfig {
               List.of(),
               LOW,
               "The stores with logging off whose rows the job can do without.")
+          .define(SPLIT_RULES, Type.LIST, List.of(), LOW, "How a split divides the job's stores.")
           .define(
               CLIENT_SUPPLIER,
               Type.CLASS,
@@ -162,6 +168,9 @@ public final class TidemarkConfig extends AbstractConfig {
 
   final ClientConfig client;
 
+  /** By store. */
+  final Map<String, Wire.SplitRule> splitRules;
+
   TidemarkConfig(Map<String, ?> props) {
     super(DEFINITIONS, asMeant(props), false);
     for (var name : props.keySet()) {
@@ -170,6 +179,7 @@ public final class TidemarkConfig extends AbstractConfig {
         throw new ConfigException(name + " is not one of " + DEFINITIONS.names());
       }
     }
+    splitRules = SplitRules.named(getList(SPLIT_RULES));
     var nodes = getList(NODES).stream().map(String::strip).filter(not(String::isEmpty)).toList();
     var hedgeAfter = Duration.ofMillis(getInt(HEDGE_AFTER_MS));
     var timeout = Duration.ofMillis(getInt(REQUEST_TIMEOUT_MS));

@@ -34,9 +34,7 @@ public final class TidemarkDslStores implements DslStoreSuppliers {
     }
     boolean timestamped =
         hasFormats ? params.dslStoreFormat() != DslStoreFormat.PLAIN : params.isTimestamped();
-    return timestamped
-        ? TidemarkStores.persistentTimestampedKeyValueStore(params.name())
-        : TidemarkStores.persistentKeyValueStore(params.name());
+    return TidemarkStores.keyValues(params.name(), timestamped);
   }
 
   @Override

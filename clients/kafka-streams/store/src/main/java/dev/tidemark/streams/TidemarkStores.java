@@ -60,6 +60,15 @@ public final class TidemarkStores {
         Stores.persistentTimestampedKeyValueStore(name));
   }
 
+  /** For the DSL. */
+  static KeyValueBytesStoreSupplier keyValues(String name, boolean timestamped) {
+    return new KeyValueSupplier(
+        spec(name, RowLayout.KEY_VALUE, timestamped, 0).withIsOfDsl(true),
+        timestamped
+            ? Stores.persistentTimestampedKeyValueStore(name)
+            : Stores.persistentKeyValueStore(name));
+  }
+
   private static long positiveMs(String name, Duration retention) {
     if (retention.toMillis() <= 0) {
       throw new IllegalArgumentException("The retention of " + name + " must be at least 1 ms");

@@ -36,9 +36,9 @@ import org.apache.kafka.streams.state.Stores;
 import org.apache.kafka.streams.state.WindowStore;
 
 /**
- * Drops repeated payments, and joins the rest with their cards and approvals. It screens each, and
- * adds them up in hopping windows and sessions, of which only the final results leave. A join by
- * foreign key gives each card its account's risk.
+ * Drops repeated and stale payments, and joins the rest with their cards and approvals. It screens
+ * each, and adds them up in hopping windows and sessions, of which only the final results leave. A
+ * join by foreign key gives each card its account's risk.
  *
  * <p>An output key that starts with "every" gets one value. One that starts with "last" gets
  * several, of which the last depends on the input alone. The second word names the operator.
@@ -56,10 +56,17 @@ public final class Pipeline {
       List.of(
           "every score", "every review", "every hop", "every spree", "every approval", "last risk");
 
+  /**
+   * For {@code tidemark split}. An id is only looked up, and does not tell its card. A review may
+   * fire in any task, but only in one.
+   */
+  public static final String SPLIT_RULES = "seen=both,histories=key,reviews=one";
+
   private static final String SEEN = "seen";
   private static final Serde<String> TEXT = Serdes.String();
   private static final Duration GRACE = Duration.ofSeconds(30);
   private static final Duration REPEATS_WITHIN = Duration.ofHours(1);
+  static final Duration STALE_AFTER = Duration.ofDays(1);
 
   /**
    * One task of a backlog may be far ahead of another, and a join must drop none of its records.
@@ -68,20 +75,21 @@ public final class Pipeline {
 
   private Pipeline() {}
 
-  public static Topology topology(String output, boolean inTidemark) {
+  /** The names of its inputs begin with {@code prefix}. */
+  public static Topology topology(String prefix, String output, boolean inTidemark) {
     var builder = new StreamsBuilder();
     addStores(builder, inTidemark);
-    var cards = table(builder, CARDS, Card.class);
+    var cards = table(builder, prefix, CARDS, Card.class);
     var payments =
-        builder.stream(PAYMENTS, Consumed.with(TEXT, serde(Payment.class)))
+        builder.stream(prefix + PAYMENTS, Consumed.with(TEXT, serde(Payment.class)))
             .processValues(FirstOfEach::new, SEEN)
             .join(cards, (payment, card) -> payment.in(card.country()));
     var outputs =
         List.of(
             payments.process(Screening::new, Screening.HISTORIES, Screening.REVIEWS),
             totals(payments),
-            approvals(builder, payments),
-            risks(cards, table(builder, ACCOUNTS, Account.class)));
+            approvals(builder, prefix, payments),
+            risks(cards, table(builder, prefix, ACCOUNTS, Account.class)));
     outputs.forEach(stream -> stream.to(output, Produced.with(TEXT, TEXT)));
     return builder.build();
   }
@@ -103,8 +111,9 @@ public final class Pipeline {
     }
   }
 
-  private static <T> KTable<String, T> table(StreamsBuilder builder, String topic, Class<T> type) {
-    return builder.table(topic, store(topic, type));
+  private static <T> KTable<String, T> table(
+      StreamsBuilder builder, String prefix, String topic, Class<T> type) {
+    return builder.table(prefix + topic, store(topic, type));
   }
 
   private static <T, S extends StateStore> Materialized<String, T, S> store(
@@ -139,12 +148,12 @@ public final class Pipeline {
   }
 
   private static KStream<String, String> approvals(
-      StreamsBuilder builder, KStream<String, Payment> payments) {
+      StreamsBuilder builder, String prefix, KStream<String, Payment> payments) {
     var joined = StreamJoined.with(TEXT, serde(Payment.class), serde(Approval.class));
     return payments
         .selectKey((card, payment) -> payment.id())
         .join(
-            builder.stream(APPROVALS, Consumed.with(TEXT, serde(Approval.class))),
+            builder.stream(prefix + APPROVALS, Consumed.with(TEXT, serde(Approval.class))),
             (payment, approval) ->
                 payment.country() + " " + payment.cents() + " " + approval.code(),
             JoinWindows.ofTimeDifferenceAndGrace(Duration.ofMinutes(5), KEPT),
@@ -172,6 +181,9 @@ public final class Pipeline {
       WindowStore<String, Long> seen = context().getStateStore(SEEN);
       var payment = record.value();
       long time = record.timestamp();
+      if (time < context().currentStreamTimeMs() - STALE_AFTER.toMillis()) {
+        return;
+      }
       try (var earlier = seen.fetch(payment.id(), time - REPEATS_WITHIN.toMillis(), time)) {
         if (earlier.hasNext()) {
           return;

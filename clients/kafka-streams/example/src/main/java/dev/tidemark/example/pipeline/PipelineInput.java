@@ -6,6 +6,7 @@ import dev.tidemark.example.pipeline.Rows.Card;
 import dev.tidemark.example.pipeline.Rows.Payment;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -16,7 +17,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 /**
  * The {@link Pipeline}'s input. 100 payments come with 100 approvals, 2 repeats, and changes of 5
  * cards and 2 accounts. The busiest 1% of the cards make over a fifth of the payments. Those are up
- * to half a second out of order, and none is late.
+ * to half a second out of order, and none is late unless that is asked for.
  */
 public final class PipelineInput implements AutoCloseable {
   private static final long START_MS = 1_600_000_000_000L;
@@ -26,7 +27,12 @@ public final class PipelineInput implements AutoCloseable {
   /** A repeat is of the payment this many before. */
   private static final int REPEAT_AFTER = 1000;
 
-  private final KafkaProducer<String, byte[]> producer;
+  /** Longer than any window with its grace. */
+  private static final Duration LATE_BY = Duration.ofMinutes(20);
+
+  private final Map<String, Object> settings;
+  private final List<String> prefixes;
+  private KafkaProducer<String, byte[]> producer;
   private final int cards;
   private final int accounts;
   private final int spacingMs;
@@ -34,15 +40,19 @@ public final class PipelineInput implements AutoCloseable {
   private final SplittableRandom random;
   private int payments;
 
-  /** Fills the tables. Payments will be {@code spacingMs} apart in event time. */
-  public PipelineInput(String kafka, int cards, int spacingMs, long seed) {
+  /**
+   * Fills the tables. Payments will be {@code spacingMs} apart in event time. Each record goes to
+   * one topic for each of the {@code prefixes}.
+   */
+  public PipelineInput(String kafka, List<String> prefixes, int cards, int spacingMs, long seed) {
+    this.prefixes = prefixes;
     this.spacingMs = spacingMs;
     this.cards = cards;
     this.seed = seed;
     accounts = cards / CARDS_PER_ACCOUNT + 1;
     random = new SplittableRandom(seed);
     // A new partition may refuse the first batch, take the second, and then never take the first.
-    Map<String, Object> settings =
+    settings =
         Map.of(
             "bootstrap.servers",
             kafka,
@@ -50,7 +60,7 @@ public final class PipelineInput implements AutoCloseable {
             256 << 10,
             "max.in.flight.requests.per.connection",
             1);
-    producer = new KafkaProducer<>(settings, new StringSerializer(), new ByteArraySerializer());
+    producer = newProducer();
     for (int account = 0; account < accounts; account++) {
       sendAccount(account, START_MS - 2 * DISORDER_MS);
     }
@@ -58,6 +68,26 @@ public final class PipelineInput implements AutoCloseable {
       sendCard(card, START_MS - 2 * DISORDER_MS);
     }
     producer.flush();
+  }
+
+  private KafkaProducer<String, byte[]> newProducer() {
+    return new KafkaProducer<>(settings, new StringSerializer(), new ByteArraySerializer());
+  }
+
+  /** A producer learns of new partitions only minutes later. */
+  public void restart() {
+    producer.close();
+    producer = newProducer();
+  }
+
+  /** Payments of 100 cards whose windows have closed, if their task has had a recent one. */
+  public void sendLate() {
+    sendForManyCards("late-" + payments, now() - LATE_BY.toMillis());
+  }
+
+  /** Payments of 100 cards that a task drops, if it knows its stream time. */
+  public void sendStale() {
+    sendForManyCards("stale-" + payments, now() - 2 * Pipeline.STALE_AFTER.toMillis());
   }
 
   public int payments() {
@@ -85,9 +115,12 @@ public final class PipelineInput implements AutoCloseable {
 
   /** Much later payments of 100 cards close every task's windows, and make its reviews due. */
   public void finish() {
-    long time = now() + Duration.ofHours(1).toMillis();
+    sendForManyCards("last", now() + Duration.ofHours(1).toMillis());
+  }
+
+  private void sendForManyCards(String id, long time) {
     for (int card = 0; card < Math.min(cards, 100); card++) {
-      send(Pipeline.PAYMENTS, "card-" + card, new Payment("last-" + card, 1, "", null, ""), time);
+      send(Pipeline.PAYMENTS, "card-" + card, new Payment(id + "-" + card, 1, "", null, ""), time);
     }
     producer.flush();
   }
@@ -118,7 +151,8 @@ public final class PipelineInput implements AutoCloseable {
   }
 
   private void send(String topic, String key, Object row, long time) {
-    producer.send(new ProducerRecord<>(topic, null, time, key, Rows.bytes(row)));
+    byte[] value = Rows.bytes(row);
+    prefixes.forEach(it -> producer.send(new ProducerRecord<>(it + topic, null, time, key, value)));
   }
 
   private static String text(SplittableRandom random, int length) {

@@ -157,6 +157,11 @@ public interface Changelogs extends AutoCloseable {
         .toList();
   }
 
+  /** What a command has left under this {@code place} in the group of the checkpoints, or null. */
+  default OffsetAndMetadata note(TopicPartition place) {
+    return null;
+  }
+
   /** All that are kept, the last one last. */
   List<RetentionCheckpoint> checkpoints(TopicPartition changelog);
 

@@ -1,5 +1,6 @@
 package dev.tidemark.streams.changelog;
 
+import dev.tidemark.streams.changelog.Changelogs.Extent;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -14,6 +15,9 @@ final class CloneMark {
   private static final String ROW_HEADER = "tidemark-clone-row";
   private static final String HEADER = "tidemark-clone-origin";
   private static final byte[] KEY = (HEADER + "\0".repeat(16)).getBytes(StandardCharsets.UTF_8);
+
+  /** How the header begins in the changelogs of a split. */
+  private static final String OF_SPLIT = "split ";
 
   private static final String TIME_ZERO = "tidemark-clone-time";
 
@@ -42,10 +46,25 @@ final class CloneMark {
   }
 
   static boolean begins(Changelogs log, TopicPartition changelog) {
-    var extent = log.extent(changelog);
+    return begins(log, changelog, log.extent(changelog), "");
+  }
+
+  /** {@code tidemark split} fills the store while its mark is there, and trims that last. */
+  static boolean isOfUnfinishedSplit(Changelogs log, TopicPartition changelog, Extent extent) {
+    return begins(log, changelog, extent, OF_SPLIT);
+  }
+
+  private static boolean begins(
+      Changelogs log, TopicPartition changelog, Extent extent, String originStart) {
     for (long from = extent.start(); from == OFFSET && from < extent.end(); ) {
       var batch = log.read(changelog, from, from + 1);
-      if (batch.records().stream().anyMatch(CloneMark::is)) {
+      var origins =
+          batch.records().stream()
+              .filter(CloneMark::is)
+              .map(
+                  it ->
+                      new String(it.headers().lastHeader(HEADER).value(), StandardCharsets.UTF_8));
+      if (origins.anyMatch(it -> it.startsWith(originStart))) {
         return true;
       }
       from = batch.end();

@@ -487,9 +487,13 @@ public final class KafkaChangelogs implements Changelogs {
     return identity;
   }
 
+  @Override
+  public OffsetAndMetadata note(TopicPartition place) {
+    return awaitCheckpoints(offsets(checkpointGroup, Set.of(place))).get(place);
+  }
+
   private SavedNotes load(TopicPartition changelog) {
-    var offsets = awaitCheckpoints(offsets(checkpointGroup, Set.of(changelog)));
-    return SavedNotes.parse(offsets.get(changelog));
+    return SavedNotes.parse(note(changelog));
   }
 
   private void save(TopicPartition changelog, SavedNotes notes) {

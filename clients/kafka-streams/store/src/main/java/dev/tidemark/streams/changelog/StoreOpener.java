@@ -90,6 +90,10 @@ public record StoreOpener(
    * store had to be dropped.
    */
   private SegmentFeeder attempt(Wire.Description found, Extent extent) {
+    if (CloneMark.isOfUnfinishedSplit(access.log, changelog, extent)) {
+      throw new Failure(
+          Kind.CORRUPT, "its `tidemark split` has not ended: stop this job, and finish that first");
+    }
     var topic = ByteBuffer.allocate(2 * Long.BYTES);
     topic.putLong(extent.id().getMostSignificantBits());
     topic.putLong(extent.id().getLeastSignificantBits());

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.Wire;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -26,12 +27,21 @@ public final class JobTopology {
 
   private final Set<String> globalInputs = new TreeSet<>();
 
-  /** By changelog: see {@link #shownForMs(ByteString, String)}. */
-  private final Map<String, Long> shownForMs;
+  /**
+   * What is declared of a store in Tidemark.
+   *
+   * @param shownForMs see {@link JobTopology#shownForMs}
+   */
+  public record Store(long shownForMs, Wire.SplitRule splitRule) {
+    private static final Store LOCAL = new Store(0, Wire.SplitRule.getDefaultInstance());
+  }
+
+  /** By changelog. */
+  private final Map<String, Store> stores;
 
   public JobTopology(
-      InternalTopologyBuilder builder, boolean isTransactional, Map<String, Long> shownForMs) {
-    this.shownForMs = shownForMs;
+      InternalTopologyBuilder builder, boolean isTransactional, Map<String, Store> stores) {
+    this.stores = stores;
     this.builder = builder;
     this.isTransactional = isTransactional;
     var description = builder.describe();
@@ -47,9 +57,16 @@ public final class JobTopology {
     return node instanceof TopologyDescription.Sink sink && sink.topic() == null;
   }
 
+  /** By name, among all topics through which Streams sends records from task to task. */
+  public Optional<String> firstRepartitionTopic() {
+    return builder.subtopologyToTopicsInfo().values().stream()
+        .flatMap(topics -> topics.repartitionSourceTopics.keySet().stream())
+        .min(String::compareTo);
+  }
+
   /** With the topics that its patterns match now. Sorted, so that all instances say the same. */
   public ByteString declaration() {
-    var job = Wire.Topology.newBuilder().setIsTransactional(isTransactional);
+    var job = Wire.Topology.newBuilder().setIsTransactional(isTransactional).setCanPause(true);
     job.addAllGlobalInputs(globalInputs);
     job.setReadsByPattern(TopologyInternals.readsByPattern(builder));
     builder
@@ -57,10 +74,12 @@ public final class JobTopology {
         .forEach(
             (id, topics) -> {
               var changelogs = new TreeSet<>(topics.stateChangelogTopics.keySet());
+              var own =
+                  changelogs.stream().map(it -> stores.getOrDefault(it, Store.LOCAL)).toList();
               job.addSubtopologiesBuilder()
                   .addAllChangelogs(changelogs)
-                  .addAllShownForMs(
-                      changelogs.stream().map(it -> shownForMs.getOrDefault(it, 0L)).toList())
+                  .addAllShownForMs(own.stream().map(Store::shownForMs).toList())
+                  .addAllSplitRules(own.stream().map(Store::splitRule).toList())
                   .addAllInputs(new TreeSet<>(topics.sourceTopics))
                   .addAllInternalInputs(new TreeSet<>(topics.repartitionSourceTopics.keySet()))
                   .addAllOutputs(new TreeSet<>(topics.sinkTopics))

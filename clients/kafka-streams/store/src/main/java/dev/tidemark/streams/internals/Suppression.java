@@ -6,10 +6,14 @@ import static dev.tidemark.streams.internals.Members.set;
 
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import org.apache.kafka.common.serialization.Serde;
+import org.apache.kafka.streams.kstream.SessionWindowedSerializer;
+import org.apache.kafka.streams.kstream.TimeWindowedSerializer;
 import org.apache.kafka.streams.kstream.internals.suppress.KTableSuppressProcessorSupplier;
 import org.apache.kafka.streams.processor.api.Processor;
 import org.apache.kafka.streams.processor.internals.InternalTopologyBuilder;
@@ -76,6 +80,17 @@ public final class Suppression {
       }
     }
     return names;
+  }
+
+  /** How many bytes at the end of each key of a replaced {@code buffer} are of its window. */
+  public static int windowBytes(InternalTopologyBuilder job, String buffer) {
+    var builder = get(BUILDER, job.stateStores().get(buffer));
+    var serde = (Serde<?>) get(((Replacing) Proxy.getInvocationHandler(builder)).inner, "keySerde");
+    var serializer = serde == null ? null : serde.serializer();
+    if (serializer instanceof SessionWindowedSerializer) {
+      return 2 * Long.BYTES;
+    }
+    return serializer instanceof TimeWindowedSerializer ? Long.BYTES : 0;
   }
 
   /** Marks a builder. */

@@ -12,7 +12,8 @@ import org.apache.kafka.common.TopicPartition;
 
 /**
  * Wraps an instance's admin client, so that a repartition topic is purged only up to its committed
- * offset. A task that starts again needs the records after that.
+ * offset. A task that starts again needs the records after that. Nothing is purged while a snapshot
+ * reads the records in flight.
  */
 public final class AdminWrapper extends ForwardingProxy<Admin> {
   private AdminWrapper(Admin inner) {
@@ -20,14 +21,15 @@ public final class AdminWrapper extends ForwardingProxy<Admin> {
   }
 
   public static Admin around(Admin admin) {
-    return StreamsVersion.purgesUncommittedInput()
-        ? new AdminWrapper(admin).as(Admin.class)
-        : admin;
+    return new AdminWrapper(admin).as(Admin.class);
   }
 
   @Override
   public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
-    if (method.getName().equals("deleteRecords") && ThreadContext.current() != null) {
+    var thread = method.getName().equals("deleteRecords") ? ThreadContext.current() : null;
+    if (thread != null && thread.worker.pauses.keepsRecords()) {
+      args[0] = Map.of();
+    } else if (thread != null && StreamsVersion.purgesUncommittedInput()) {
       args[0] = committedOf((Map<?, ?>) args[0]);
     }
     return forward(method, args);

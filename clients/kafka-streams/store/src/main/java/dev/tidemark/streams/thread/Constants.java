@@ -63,5 +63,17 @@ public final class Constants {
   /** It is longer for a job whose heartbeats are rare. Kafka advises this ratio. */
   static final int HEARTBEATS_PER_SESSION = 3;
 
+  /** How often an instance of a job with repartition topics asks whether it is to pause. */
+  static final long PAUSE_POLL_MS = 500;
+
+  /** The same while it is paused. */
+  static final long PAUSED_POLL_MS = 50;
+
+  /** A pause ends this long after its command was last heard of. */
+  static final long PAUSE_REQUEST_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** Purges go on this long after that. */
+  static final long KEEP_REQUEST_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private Constants() {}
 }

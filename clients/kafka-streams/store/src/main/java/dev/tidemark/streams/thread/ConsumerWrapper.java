@@ -155,6 +155,9 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
     writes.review(gate.isFillingIndex());
     var inputs = records.partitions();
     threadContext.emit(listener -> listener.afterPoll(inputs));
+    if (gate.isPaused()) {
+      holds.holdAllAndCommit();
+    }
     if (gate.stopsClock()) {
       holds.parkClockPunctuators();
     }

@@ -16,6 +16,7 @@ public final class InputGate implements ThreadListener {
   private long blockedSince;
   private boolean blocked;
   private boolean stopsClock;
+  private boolean isPaused;
   private long quietUntil = System.nanoTime();
   private volatile long blockedNanos;
 
@@ -44,7 +45,8 @@ public final class InputGate implements ThreadListener {
     boolean full = thread.worker.client.memory().isFull();
     noteBlocked(full);
     indexes.step();
-    stopsClock = full || opening || awaitsCommit || indexes.isUnfinished();
+    isPaused = thread.worker.pauses.pauses();
+    stopsClock = isPaused || full || opening || awaitsCommit || indexes.isUnfinished();
     return !stopsClock && !indexes.holdsInput();
   }
 
@@ -54,6 +56,11 @@ public final class InputGate implements ThreadListener {
    */
   boolean stopsClock() {
     return stopsClock;
+  }
+
+  /** Whether the job stands still for a snapshot, as of the last {@link #admitsInput}. */
+  boolean isPaused() {
+    return isPaused;
   }
 
   /** Whether input waits for an index by time, as of the last {@link #admitsInput}. */

@@ -40,6 +40,14 @@ public final class TaskHolds implements ThreadListener {
     TaskInternals.of(store.context).ifPresent(this::hold);
   }
 
+  /** No task takes another record before the next poll, and what they have done is committed. */
+  void holdAllAndCommit() {
+    TaskInternals.running().forEach(this::hold);
+    TaskInternals.running()
+        .filter(TaskInternals::hasUncommittedWork)
+        .forEach(task -> task.task().processorContext().commit());
+  }
+
   @Override
   public void polled(ConsumerRecords<byte[], byte[]> records) {
     lastPoll = System.nanoTime();

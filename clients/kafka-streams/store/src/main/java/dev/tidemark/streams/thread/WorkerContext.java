@@ -24,6 +24,7 @@ public final class WorkerContext implements AutoCloseable {
   public final JobSettings settings;
   public final Client client;
   public final ChangelogAccess changelogs;
+  public final PauseRequests pauses;
 
   /** How many stream threads share the memory. */
   public volatile int threads = 1;
@@ -67,6 +68,7 @@ public final class WorkerContext implements AutoCloseable {
             retries,
             new SpillConfig(settings.stateFolder(), settings.tailFileBytes()));
     changelogs = new ChangelogAccess(client, log, settings, () -> new PollDeadline(settings));
+    pauses = new PauseRequests(log);
 
     writeMemoryBytes = Math.min(settings.client().memoryBytes(), MAX_OPEN_WRITES_HEAP_BYTES);
     maxOpenBytes = Math.max(writeMemoryBytes, OPEN_WRITES_HEAP_BYTES);
@@ -75,6 +77,7 @@ public final class WorkerContext implements AutoCloseable {
   @Override
   public void close() {
     changelogs.verifier.close();
+    pauses.close();
 
     opener.shutdownNow();
     client.close();

@@ -1,0 +1,191 @@
+//! Divides the rows of some parents into their children's changelogs, in transactions.
+//!
+//! Each parent belongs to the same one of a fixed number of copiers in every run, whose producer fences that of
+//! an earlier command. A step is committed with its records. So a command that was killed or paused repeats and
+//! loses nothing.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::SystemTime;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rdkafka::TopicPartitionList;
+use tidemark_client::{Changelog, Error, LogError};
+use tidemark_protocol::{Offset, Segment};
+
+use super::plan::{Parent, SplitPlan};
+use super::run::SplitProgress;
+use super::steps::Step;
+use crate::clone::producer::CloneProducer;
+use crate::clone::row_batch::{RowBatch, send_record};
+use crate::connection::group_offsets::Offsets;
+use crate::constants::{LONGEST_RENEWAL, SPLIT_READ_BYTES, SPLIT_READS_PER_COPIER};
+use crate::cut::standstill::Ends;
+use crate::log::kafka_log::Topic;
+
+pub(super) struct Copier<'a> {
+    pub(super) plan: &'a SplitPlan,
+    /// The new changelogs, in the order of the plan's stores.
+    pub(super) targets: &'a [Topic],
+    pub(super) progress: &'a SplitProgress,
+    pub(super) producer: CloneProducer,
+    pub(super) parents: Vec<(&'a Parent, Step)>,
+}
+
+impl Copier<'_> {
+    /// Takes up the steps that were `recorded` before its producer fenced the others.
+    pub(super) fn resume(&mut self, recorded: &Offsets) {
+        for (parent, step) in &mut self.parents {
+            let found = recorded.get(&place(self.plan, parent));
+            let found = found.and_then(|it| Step::parse(it, &self.targets[parent.store]));
+            *step = found.unwrap_or(Step::Rows(Vec::new()));
+        }
+    }
+
+    /// Copies what is left of the snapshot's rows, of one of its parents.
+    pub(super) async fn copy_rows(&mut self, which: usize) -> Result<(), Error> {
+        let (parent, Step::Rows(from)) = &self.parents[which] else { return Ok(()) };
+        let (mut rows, mut batch) =
+            (self.plan.rows(parent, from, usize::MAX).await?, RowBatch::default());
+        let after_rows = Step::Log(self.first_offset(parent).await?, parent.taken);
+        while let Some(row) = rows.try_next().await? {
+            if let Some(full) = batch.push(row) {
+                // A key with a zero byte after it is the next one.
+                let next = [&full.rows.last().expect("it is full").key[..], &[0]].concat();
+                self.commit_rows(which, &full, Step::Rows(next)).await?;
+            }
+        }
+        self.commit_rows(which, &batch, after_rows).await
+    }
+
+    /// Kafka may have emptied a quiet changelog, up to a marker that the store has never been sent.
+    async fn first_offset(&self, parent: &Parent) -> Result<Offset, Error> {
+        let store = self.plan.client.describe_from_memory(&parent.id).await?;
+        let is_marker_due = store.applied == parent.offset.0 && store.expects_marker;
+        Ok(if is_marker_due { parent.offset.next() } else { parent.offset })
+    }
+
+    async fn commit_rows(
+        &mut self,
+        which: usize,
+        batch: &RowBatch,
+        step: Step,
+    ) -> Result<(), Error> {
+        self.producer.begin()?;
+        for row in &batch.rows {
+            self.send(self.parents[which].0, &row.key, Some(&row.value), 0)?;
+        }
+        self.commit(vec![(which, step)]).await
+    }
+
+    /// Copies the records of all its parents up to these `ends`. No later one was decided before the `time`.
+    pub(super) async fn catch_up(&mut self, ends: &Ends, time: SystemTime) -> Result<(), Error> {
+        loop {
+            let due = self.parents.iter().enumerate().filter_map(|(which, (parent, step))| {
+                let &Step::Log(offset, since) = step else { return None };
+                let end = ends[&place(self.plan, parent)].max(offset);
+                let is_old = time.duration_since(since).is_ok_and(|age| age >= LONGEST_RENEWAL);
+                (offset < end || is_old).then_some((which, offset..end, since))
+            });
+            let due = Vec::from_iter(due.take(SPLIT_READS_PER_COPIER));
+            if due.is_empty() {
+                return Ok(());
+            }
+            let read = stream::iter(&due).map(|(which, offsets, since)| {
+                self.read(self.parents[*which].0, offsets.clone(), *since)
+            });
+            let segments: Vec<_> = read.buffered(due.len()).try_collect().await?;
+            self.producer.begin()?;
+            let mut steps = Vec::new();
+            for ((which, offsets, since), segment) in due.into_iter().zip(segments) {
+                for row in segment.records.iter() {
+                    self.send(self.parents[which].0, row.key, row.value, row.timestamp.0)?;
+                }
+                self.producer.flush().await?;
+                let since = if segment.end == offsets.end { time } else { since };
+                steps.push((which, Step::Log(segment.end, since)));
+            }
+            self.commit(steps).await?;
+        }
+    }
+
+    /// Fails if Kafka may have removed a record from these `offsets`, which were decided `since` that time.
+    async fn read(
+        &self,
+        parent: &Parent,
+        offsets: Range<Offset>,
+        since: SystemTime,
+    ) -> Result<Segment, Error> {
+        let (log, Range { start, end }) = (&self.plan.log, offsets);
+        if start == end {
+            return Ok(Segment { start, end, records: Default::default() });
+        }
+        let too_late = |why: String| {
+            Error::Invalid(format!(
+                "the changelog of {} may have lost records that the split needs: {why}. Take another \
+                 snapshot, and split that under a new name",
+                parent.id
+            ))
+        };
+        let segment = match log.read(&parent.id, start, end, SPLIT_READ_BYTES).await {
+            Err(LogError::Lost(why)) => return Err(too_late(why)),
+            segment => segment?,
+        };
+        let retention = log.delete_retention(&parent.id).await?;
+        if retention.is_some_and(|it| since.elapsed().is_ok_and(|age| age > it / 2)) {
+            return Err(too_late("it is behind by over half of delete.retention.ms".into()));
+        }
+        Ok(segment)
+    }
+
+    /// Sends a row to its children. Without a value it is a delete at that time.
+    fn send(
+        &self,
+        parent: &Parent,
+        key: &[u8],
+        value: Option<&[u8]>,
+        delete_ms: u64,
+    ) -> Result<(), Error> {
+        let (store, index) = (self.plan.store(parent), parent.id.task.index);
+        self.progress.bytes[index as usize]
+            .fetch_add((key.len() + value.map_or(0, <[u8]>::len)) as u64, Relaxed);
+        let (format, divider) = (store.source.format, &store.divider);
+        let (key, value, time) = match value {
+            Some(value) => {
+                let (key, value, time) = format.record(key, value)?;
+                let value = divider.value(&key, value).ok_or_else(|| parent.misplaced())?;
+                (key, Some(value), time)
+            }
+            None => (format.record_key(key)?, None, delete_ms.cast_signed()),
+        };
+        let children = match divider.children(index, &key) {
+            Some(children) => children,
+            // No row has such a key.
+            None if value.is_none() => return Ok(()),
+            None => return Err(parent.misplaced()),
+        };
+        for child in children {
+            let blank = store.target.row_record(&self.targets[parent.store], child);
+            drop(send_record(&self.producer, format, blank, (&key, value.as_deref(), time))?);
+        }
+        Ok(())
+    }
+
+    async fn commit(&mut self, steps: Vec<(usize, Step)>) -> Result<(), Error> {
+        let mut list = TopicPartitionList::new();
+        for (which, step) in &steps {
+            let parent = self.parents[*which].0;
+            let source = (&self.plan.store(parent).source, parent.id.task.index);
+            step.add_to(&mut list, source, &self.targets[parent.store])?;
+        }
+        self.producer.send_offsets(&self.plan.steps_group(), list).await?;
+        self.producer.commit().await?;
+        steps.into_iter().for_each(|(which, step)| self.parents[which].1 = step);
+        Ok(())
+    }
+}
+
+/// In the job's changelogs.
+fn place(plan: &SplitPlan, parent: &Parent) -> (String, u32) {
+    (plan.store(parent).source.name.clone(), parent.id.task.index)
+}

@@ -1,0 +1,194 @@
+//! Tells when a split's new job can take over, and then gives it its offsets.
+//!
+//! The job must stand still, with no record between its tasks. Its inputs must have twice the partitions, and each
+//! record that it has left unread must be in the partition that has its key's state from now on. All of that is
+//! read from Kafka, and none of it taken on the operator's word.
+
+use std::time::Instant;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rdkafka::TopicPartitionList;
+use tidemark_client::{Error, LogError};
+use tidemark_protocol::Offset;
+use tidemark_protocol::wire::InputOffset;
+
+use super::plan::{SplitPlan, doubled};
+use super::rules::default_partition;
+use super::steps::Step;
+use crate::clone::producer::CloneProducer;
+use crate::connection::blocking_calls::{invalid, log_error};
+use crate::connection::group_offsets::{Offsets, add_offset};
+use crate::constants::{MAX_IDLE_CONSUMERS, SPLIT_QUIET_TIME};
+use crate::cut::standstill::Standstill;
+use crate::log::kafka_log::{Shared, Topic};
+
+/// What the operator is to do next. Each has the inputs that it is about, with the partitions that they are to have.
+#[derive(Clone, PartialEq)]
+pub enum Awaited {
+    /// Stop the producers of these topics, and let the job read the rest.
+    EndOfInput(Vec<(String, u32)>),
+    /// Stop the job.
+    Stop,
+    /// Add partitions to these topics.
+    Growth(Vec<(String, u32)>),
+    /// Stop the new job, which was started too early.
+    StopOfNewJob,
+}
+
+pub(super) struct Switch<'a> {
+    plan: &'a SplitPlan,
+    /// The job's changelogs and repartition topics.
+    watched: Vec<Topic>,
+    /// Where the job stood at the last look, and since when.
+    still: Option<(Standstill, Instant)>,
+}
+
+impl<'a> Switch<'a> {
+    pub(super) fn new(plan: &'a SplitPlan) -> Self {
+        let changelogs = plan.stores.iter().map(|it| &it.source);
+        Self { plan, watched: changelogs.chain(&plan.links).cloned().collect(), still: None }
+    }
+
+    pub(super) async fn look(&mut self) -> Result<(), LogError> {
+        let now = self.plan.log.standstill(&self.plan.job, &self.watched).await?;
+        if now.as_ref() != self.still.as_ref().map(|(at, _)| at) {
+            self.still = now.map(|at| (at, Instant::now()));
+        }
+        Ok(())
+    }
+
+    /// `None` if the new job can take over where the job stood at the last look.
+    pub(super) async fn awaited(&self) -> Result<Option<Awaited>, LogError> {
+        let SplitPlan { log, job, new, inputs, links, .. } = self.plan;
+        let wanted = |it: &Topic| (it.name.clone(), 2 * it.partitions);
+        let mut small = Vec::new();
+        for input in inputs {
+            match log.find(&input.name).await?.map_or(0, |it| it.partitions) {
+                count if count < 2 * input.partitions => small.push(wanted(input)),
+                count if count == 2 * input.partitions => {}
+                count => {
+                    let (name, wanted) = wanted(input);
+                    return Err(invalid(format!(
+                        "{name} has {count} partitions, and a split needs {wanted}"
+                    )));
+                }
+            }
+        }
+        let has_grown = small.len() < inputs.len();
+        let busy = || match has_grown {
+            true => Awaited::Stop,
+            false => Awaited::EndOfInput(inputs.iter().map(wanted).collect()),
+        };
+        let quiet = self.still.as_ref().filter(|(_, since)| since.elapsed() >= SPLIT_QUIET_TIME);
+        let Some((at, _)) = quiet else { return Ok(Some(busy())) };
+        let names = |topics: &[Topic]| topics.iter().map(|it| it.name.clone()).collect();
+        let has_records_in_flight = log.has_unread(names(links), None, &at.offsets).await?;
+        if !has_grown
+            && (has_records_in_flight || log.has_unread(names(inputs), None, &at.offsets).await?)
+        {
+            return Ok(Some(busy()));
+        }
+        if log.has_members(job).await? {
+            return Ok(Some(Awaited::Stop));
+        }
+        if has_records_in_flight {
+            return Err(invalid(format!(
+                "{job} has left records in its repartition topics, and cannot run since its inputs have \
+                 grown. To give those records up, move its offsets there to the end with \
+                 kafka-consumer-groups, and run this again"
+            )));
+        }
+        if !small.is_empty() {
+            return Ok(Some(Awaited::Growth(small)));
+        }
+        Ok(log.has_members(new).await?.then_some(Awaited::StopOfNewJob))
+    }
+
+    /// Returns false if the job has moved since the last look. The children must have all that it had by then.
+    pub(super) async fn commit(
+        &self,
+        producer: &CloneProducer,
+        first_target: &Topic,
+    ) -> Result<bool, Error> {
+        let SplitPlan { log, job, new, inputs, .. } = self.plan;
+        let Some((at, _)) = &self.still else { return Ok(false) };
+        self.plan.check_job().await?;
+        let offsets = self.new_offsets(&at.offsets).await?;
+        if !log.group_offsets(new.as_str()).await?.is_empty() {
+            let why = format!("{new} has run before it was ready: split under a new name");
+            return Err(Error::Invalid(why));
+        }
+        if log.standstill(job, &self.watched).await?.as_ref() != Some(at) {
+            return Ok(false);
+        }
+        let mut step = TopicPartitionList::new();
+        Step::Switched.add_to(&mut step, (&inputs[0], 0), first_target)?;
+        producer.begin()?;
+        producer.send_offsets(new.as_str(), offsets).await?;
+        producer.send_offsets(&self.plan.steps_group(), step).await?;
+        producer.commit().await?;
+        Ok(true)
+    }
+
+    /// Both children get their parent's metadata, which has its stream time and what it has emitted.
+    async fn new_offsets(&self, committed: &Offsets) -> Result<TopicPartitionList, LogError> {
+        let (plan, mut list) = (self.plan, TopicPartitionList::new());
+        let of_parent =
+            |topic: &Topic, index| committed.get(&(topic.name.clone(), index % topic.partitions));
+        let mut add = |name: &str, index: u32, offset, parent: Option<&InputOffset>| {
+            let metadata = parent.map_or("", |it| &it.metadata);
+            add_offset(&mut list, (name, index.cast_signed()), offset, metadata).map_err(log_error)
+        };
+        for link in &plan.links {
+            for index in 0..2 * link.partitions {
+                add(&plan.renamed(link), index, 0, of_parent(link, index))?;
+            }
+        }
+        for input in &plan.inputs {
+            let check = |index| {
+                let (topic, read) = (doubled(input), committed.get(&(input.name.clone(), index)));
+                // An instance that has met the new partitions has no state for them.
+                let read = read.filter(|_| index < input.partitions).map(|it| Offset(it.offset));
+                plan.log.call(move |shared| shared.first_unread(&topic, index, read))
+            };
+            let firsts =
+                stream::iter(0..2 * input.partitions).map(check).buffered(MAX_IDLE_CONSUMERS);
+            for (index, first) in (0..).zip(firsts.try_collect::<Vec<_>>().await?) {
+                add(&input.name, index, first.0, of_parent(input, index))?;
+            }
+        }
+        Ok(list)
+    }
+}
+
+impl Shared {
+    /// Where the new job begins in a partition that the job has `read` so far. Fails if a record after that belongs
+    /// in another partition by now.
+    fn first_unread(
+        &self,
+        topic: &Topic,
+        index: u32,
+        read: Option<Offset>,
+    ) -> Result<Offset, LogError> {
+        let ((start, end), name) = (self.bounds(topic, index)?, &topic.name);
+        let first = read.unwrap_or(start);
+        if !(start..=end).contains(&first) {
+            return Err(invalid(format!(
+                "Kafka no longer has offset {first} of partition {index} of {name}"
+            )));
+        }
+        let misplaced = self.last_record(topic, index, first..end, |record| {
+            let is_right =
+                record.key().is_none_or(|it| default_partition(it, topic.partitions) == index);
+            (!is_right).then(|| record.offset())
+        })?;
+        misplaced.map_or(Ok(first), |last| {
+            Err(invalid(format!(
+                "partition {index} of {name} has unread records from offset {first} to {last}, of which \
+                 some belong in another of its {} partitions. Restart its producers, send those records \
+                 again, move the old job's offset past them with kafka-consumer-groups, and run this again",
+                topic.partitions
+            )))
+        })
+    }
+}
