@@ -177,7 +177,7 @@ impl Sequence<'_> {
     pub async fn split_job(&mut self, job: &str) -> Result<()> {
         let (place, new) = (self.pick_place(job, false), format!("{job}-halves"));
         let ran = self.attempt(&format!("split {job} {} {new}", place.name)).await?;
-        ensure!(!ran.is_ok(), "a Rust job was split");
+        ensure!(!matches!(ran.code, Some(0 | 2)), "it was not refused: {}", ran.err);
         let made = self.site.client.partitions(&new.parse()?).await?;
         ensure!(made.is_empty(), "a split that was refused has made {made:?}");
         Ok(())

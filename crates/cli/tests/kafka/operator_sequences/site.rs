@@ -13,7 +13,7 @@ use tokio::time::timeout;
 
 use crate::fixture::{BINARY, Rows, TIMEOUT, World};
 
-const WITH_KAFKA: [&str; 4] = ["snapshot create", "clone", "rebuild", "verify"];
+const WITH_KAFKA: [&str; 5] = ["split", "snapshot create", "clone", "rebuild", "verify"];
 /// Names another binary, for the nodes and the commands.
 const UNDER_TEST: &str = "TIDEMARK_UNDER_TEST";
 // Exit codes.

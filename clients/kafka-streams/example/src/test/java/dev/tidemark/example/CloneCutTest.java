@@ -6,18 +6,12 @@ import static org.apache.kafka.streams.StreamsConfig.PROCESSING_GUARANTEE_CONFIG
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.tidemark.streams.Tidemark;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
@@ -27,56 +21,24 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.serialization.StringSerializer;
-import org.apache.kafka.streams.KafkaStreams;
-import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.StreamsConfig;
 import org.apache.kafka.streams.kstream.EmitStrategy;
-import org.apache.kafka.streams.kstream.KStream;
 import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.kstream.TimeWindows;
 import org.apache.kafka.streams.processor.PunctuationType;
-import org.apache.kafka.streams.processor.StateStore;
 import org.apache.kafka.streams.processor.api.ContextualProcessor;
 import org.apache.kafka.streams.processor.api.Processor;
 import org.apache.kafka.streams.processor.api.ProcessorContext;
 import org.apache.kafka.streams.processor.api.Record;
 import org.apache.kafka.streams.state.Stores;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A real job declares its topology, and by that its clone is exact or refused. */
 @SuppressWarnings("try")
-class CloneCutTest {
-  private static final long MINUTE_MS = 60_000;
-  private static final long START_MS = (System.currentTimeMillis() / MINUTE_MS - 30) * MINUTE_MS;
-
-  private static LocalCluster cluster;
-  private static KafkaProducer<String, String> producer;
-
-  private final Map<String, List<String>> outputs = new ConcurrentHashMap<>();
-
-  /** Builds a job, and gives its output. */
-  private interface Shape extends Function<StreamsBuilder, KStream<?, ?>> {}
-
-  @BeforeAll
-  static void startCluster() throws Exception {
-    var plan = LocalCluster.Plan.small(1, "group.initial.rebalance.delay.ms=0", "");
-    cluster = new LocalCluster(Path.of("target"), plan);
-    Map<String, Object> brokers = Map.of("bootstrap.servers", cluster.kafka);
-    producer = new KafkaProducer<>(brokers, new StringSerializer(), new StringSerializer());
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    producer.close();
-    cluster.close();
-  }
-
+class CloneCutTest extends JobsInProcess {
   @Test
   void aCloneEmitsNoWindowAgainBehindARepartitionTopic() throws Exception {
     Shape shape =
@@ -416,93 +378,5 @@ class CloneCutTest {
         woken.completeOnTimeout(null, 2, TimeUnit.MINUTES).join();
       }
     }
-  }
-
-  private static KStream<String, Long> count(StreamsBuilder builder, String... inputs) {
-    var byKey = builder.<String, String>stream(List.of(inputs)).groupByKey();
-    return byKey.count(Materialized.as("counts")).toStream();
-  }
-
-  private static <S extends StateStore> Materialized<String, Long, S> retainedForAnHour() {
-    return Materialized.<String, Long, S>as("minutes").withRetention(Duration.ofHours(1));
-  }
-
-  /** With a record for each key, a minute apart. */
-  private static void create(String topic, String... keys) throws Exception {
-    cluster.create(topic, 1, Map.of());
-    for (int minute = 0; minute < keys.length; minute++) {
-      send(topic, keys[minute], minute);
-    }
-  }
-
-  private static void send(String topic, String key, int minute) throws Exception {
-    producer.send(new ProducerRecord<>(topic, 0, START_MS + minute * MINUTE_MS, key, "")).get();
-  }
-
-  /** Kafka takes it once the group has no member. */
-  private static void commit(String group, Map<TopicPartition, OffsetAndMetadata> offsets)
-      throws Exception {
-    Wait.until(
-        "the group " + group + " to be empty",
-        () -> {
-          var done = cluster.admin.alterConsumerGroupOffsets(group, offsets).all();
-          return done.toCompletionStage().handle((any, e) -> e == null).toCompletableFuture().get();
-        });
-  }
-
-  /** Takes a snapshot, and says why it cannot be cloned. */
-  private static String obstacle(String job, String name) throws Exception {
-    var taken = cluster.operate("snapshot create %s %s --timeout 10s".formatted(job, name));
-    return String.join("", taken.result().lines().filter(it -> it.contains("cloned")).toList());
-  }
-
-  private static void assertRefused(String command, String expected) throws Exception {
-    String said = cluster.operate(command).resultAllowing(1);
-    assertTrue(said.contains(expected), said);
-  }
-
-  private static void assertObstacle(String job, String expected) throws Exception {
-    String obstacle = obstacle(job, "refused");
-    assertTrue(obstacle.contains(expected), obstacle);
-  }
-
-  private List<String> awaitOutput(String job, String last) throws Exception {
-    Wait.until(job + " to emit " + last, () -> outputs.get(job).contains(last));
-    return outputs.get(job);
-  }
-
-  /** Until the sum of its committed offsets is that high. */
-  private void runUntil(String id, Shape shape, Map<String, Object> settings, long offsets)
-      throws Exception {
-    try (var job = start(id, shape, settings)) {
-      Wait.until(
-          id + " to commit",
-          () -> {
-            var all = cluster.admin.listConsumerGroupOffsets(id).partitionsToOffsetAndMetadata();
-            return all.get().values().stream().mapToLong(it -> it.offset()).sum() >= offsets;
-          });
-    }
-  }
-
-  private KafkaStreams start(String id, Shape shape, Map<String, Object> settings) {
-    var builder = new StreamsBuilder();
-    var output = outputs.computeIfAbsent(id, any -> new CopyOnWriteArrayList<>());
-    shape.apply(builder).foreach((key, value) -> output.add(key + "=" + value));
-    var props = new Properties();
-    props.put(StreamsConfig.APPLICATION_ID_CONFIG, id);
-    props.put(StreamsConfig.BOOTSTRAP_SERVERS_CONFIG, cluster.kafka);
-    props.put(PROCESSING_GUARANTEE_CONFIG, StreamsConfig.EXACTLY_ONCE_V2);
-    props.put(StreamsConfig.DEFAULT_KEY_SERDE_CLASS_CONFIG, Serdes.StringSerde.class);
-    props.put(StreamsConfig.DEFAULT_VALUE_SERDE_CLASS_CONFIG, Serdes.StringSerde.class);
-    props.put(StreamsConfig.STATE_DIR_CONFIG, cluster.dir.resolve("state-" + id).toString());
-    props.put(StreamsConfig.STATESTORE_CACHE_MAX_BYTES_CONFIG, 0);
-    props.put("session.timeout.ms", 6000);
-    props.put("heartbeat.interval.ms", 500);
-    props.put(StreamsConfig.InternalConfig.EMIT_INTERVAL_MS_KSTREAMS_WINDOWED_AGGREGATION, 0L);
-    props.putAll(settings);
-    Tidemark.configure(props, cluster.nodeAddresses());
-    var streams = new KafkaStreams(builder.build(props), props);
-    streams.start();
-    return streams;
   }
 }

@@ -1,0 +1,217 @@
+package dev.tidemark.example;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.tidemark.streams.TidemarkConfig;
+import dev.tidemark.streams.TidemarkStores;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.streams.StreamsConfig;
+import org.apache.kafka.streams.StreamsConfig.InternalConfig;
+import org.apache.kafka.streams.kstream.EmitStrategy;
+import org.apache.kafka.streams.kstream.JoinWindows;
+import org.apache.kafka.streams.kstream.Materialized;
+import org.apache.kafka.streams.kstream.TimeWindows;
+import org.junit.jupiter.api.Test;
+
+/** What {@link GrowthTrialTest}'s pipeline does not have, and all that a split refuses. */
+@SuppressWarnings("try")
+class SplitTest extends JobsInProcess {
+  private static final int KEYS = 40;
+
+  @Test
+  void aLeftJoinAndWindowsThatEmitOnCloseGiveEachResultOnce() throws Exception {
+    var minute = Duration.ofMinutes(1);
+    Shape shape =
+        builder -> {
+          var left = builder.<String, String>stream("left");
+          var joined =
+              left.leftJoin(
+                  builder.<String, String>stream("right"),
+                  (a, b) -> "joined " + a + " " + b,
+                  JoinWindows.ofTimeDifferenceAndGrace(minute, minute.multipliedBy(10)));
+          return left.groupBy((key, value) -> key)
+              .windowedBy(TimeWindows.ofSizeWithNoGrace(minute))
+              .emitStrategy(EmitStrategy.onWindowClose())
+              .count(retainedForAnHour())
+              .toStream((window, count) -> window.key())
+              .mapValues(count -> "window " + count)
+              .merge(joined);
+        };
+    Map<String, Object> settings =
+        Map.of(InternalConfig.EMIT_INTERVAL_MS_KSTREAMS_OUTER_JOIN_SPURIOUS_RESULTS_FIX, 0L);
+    cluster.create("left", 2, Map.of());
+    cluster.create("right", 2, Map.of());
+    sendEach("left", 2, KEYS, "first", 0);
+    ChildProcess command;
+    try (var job = start("joins", shape, settings)) {
+      cluster.awaitAllOf("joins", List.of("left"));
+      assertEquals("", obstacle("joins", "base"));
+      sendEach("left", 2, KEYS, "second", 5);
+      command = cluster.operate("split joins base joins2");
+      command.await("joins has read all");
+    }
+    command.await("joins has stopped");
+    grow("left", "right");
+    command.result();
+    sendEach("right", 4, KEYS / 2, "match", 0);
+    sendEach("left", 4, KEYS, "third", 14);
+    var expected = new ArrayList<String>();
+    for (int key = 0; key < KEYS; key++) {
+      expected.add("k" + key + "=joined first " + (key < KEYS / 2 ? "match" : null));
+      expected.addAll(List.of("k" + key + "=window 1", "k" + key + "=window 1"));
+    }
+    try (var job = start("joins2", shape, settings)) {
+      var got = new ArrayList<>(outputs.get("joins"));
+      Wait.until("all results", () -> got.size() + outputs.get("joins2").size() >= expected.size());
+      cluster.awaitAllOf("joins2", List.of("left", "right"));
+      got.addAll(outputs.get("joins2"));
+      assertEquals(expected.stream().sorted().toList(), got.stream().sorted().toList());
+    }
+  }
+
+  @Test
+  void aCommandThatWakesAfterAnotherHasFinishedWritesNothing() throws Exception {
+    var shape = counting("frozen");
+    ChildProcess first;
+    try (var job = startCounting("frozen", shape, Map.of())) {
+      first = cluster.operate("split frozen base frozen2");
+      first.await("frozen2 follows");
+      first.signal("STOP");
+      sendEach("in.frozen", 2, KEYS, "", 1);
+      cluster.awaitAllOf("frozen", List.of("in.frozen"));
+    }
+    var second = cluster.operate("split frozen base frozen2");
+    second.await("frozen has stopped");
+    grow("in.frozen");
+    second.result();
+    try (var job = start("frozen2", shape, Map.of())) {
+      assertCounts("frozen2", "in.frozen", 3);
+      first.signal("CONT");
+      Wait.until("the first command to end", () -> !first.isAlive());
+      assertTrue(cluster.operate("split frozen base frozen2").result().contains("has the state"));
+    }
+    cluster.operate("verify frozen2").result();
+    // From its changelog alone, as on RocksDB.
+    cluster.operateOnNodes("drop frozen2 --yes").result();
+    try (var job = start("frozen2", shape, Map.of())) {
+      assertCounts("frozen2", "in.frozen", 4);
+    }
+  }
+
+  @Test
+  void anUnreadRecordInTheWrongHalfStopsItUntilTheOperatorHasDealtWithThat() throws Exception {
+    var shape = counting("hasty");
+    startCounting("hasty", shape, Map.of()).close();
+    sendEach("in.hasty", 2, KEYS, "", 1);
+    grow("in.hasty");
+    assertRefused("split hasty base hasty2", "belong in another of its 4 partitions");
+    assertEquals(Map.of(), cluster.committedOffsets("hasty2"));
+    for (var end : cluster.ends("in.hasty").entrySet()) {
+      var partition = new TopicPartition("in.hasty", end.getKey());
+      commit("hasty", Map.of(partition, new OffsetAndMetadata(end.getValue())));
+    }
+    cluster.operate("split hasty base hasty2").result();
+    try (var job = start("hasty2", shape, Map.of())) {
+      assertCounts("hasty2", "in.hasty", 2);
+    }
+  }
+
+  @Test
+  void aStoreOfTheJobsOwnNeedsARuleThatFitsItsRows() throws Exception {
+    var supplier = TidemarkStores.persistentKeyValueStore("own");
+    Shape shape =
+        builder ->
+            builder.stream("in.own").groupByKey().count(Materialized.as(supplier)).toStream();
+    startCounting("own", shape, Map.of()).close();
+    assertChangesNothing("own", "base", "only the job knows where the rows of own belong");
+    sendEach("in.own", 2, KEYS, "", 1);
+    runUntil("own", shape, Map.of(TidemarkConfig.SPLIT_RULES, "own=key[1:]"), 2 * KEYS);
+    assertEquals("", obstacle("own", "wrong"));
+    assertChangesNothing("own", "wrong", "default partitioner would not have sent there");
+    sendEach("in.own", 2, KEYS, "", 2);
+    runUntil("own", shape, Map.of(TidemarkConfig.SPLIT_RULES, " own = KEY "), 3 * KEYS);
+    assertChangesNothing("own", "wrong", "other stores, topics or rules");
+    assertEquals("", obstacle("own", "right"));
+    assertRefused("split own right own", "exists");
+    cluster.operate("clone own right own-clone").result();
+    assertRefused("split own right own-clone", "exists");
+    var command = cluster.operate("split own right own2");
+    command.await("own has stopped");
+    command.kill();
+    assertRefused("clone own right own2", "exists");
+  }
+
+  @Test
+  void aJobWithoutTransactionsIsRefused() throws Exception {
+    Map<String, Object> settings =
+        Map.of(
+            StreamsConfig.PROCESSING_GUARANTEE_CONFIG,
+            StreamsConfig.AT_LEAST_ONCE,
+            StreamsConfig.COMMIT_INTERVAL_MS_CONFIG,
+            100);
+    startCounting("least", counting("least"), settings).close();
+    assertChangesNothing("least", "base", "exactly_once_v2");
+  }
+
+  private static Shape counting(String id) {
+    return builder -> count(builder, "in." + id);
+  }
+
+  /** With two partitions, one record of each key, and the snapshot "base". */
+  private AutoCloseable startCounting(String id, Shape shape, Map<String, Object> settings)
+      throws Exception {
+    cluster.create("in." + id, 2, Map.of());
+    sendEach("in." + id, 2, KEYS, "", 0);
+    var job = start(id, shape, settings);
+    cluster.awaitAllOf(id, List.of("in." + id));
+    assertEquals("", obstacle(id, "base"));
+    return job;
+  }
+
+  /** After one more record of each key. */
+  private void assertCounts(String job, String input, int count) throws Exception {
+    outputs.get(job).clear();
+    sendEach(input, 4, KEYS, "", 2);
+    Wait.until(job + " to count", () -> outputs.get(job).size() >= KEYS);
+    cluster.awaitAllOf(job, List.of(input));
+    var expected = IntStream.range(0, KEYS).mapToObj(key -> "k" + key + "=" + count);
+    assertEquals(expected.sorted().toList(), outputs.get(job).stream().sorted().toList());
+  }
+
+  private static void assertChangesNothing(String job, String snapshot, String why)
+      throws Exception {
+    assertRefused("split %s %s halves".formatted(job, snapshot), why);
+    var topics = cluster.admin.listTopics().names().get();
+    assertFalse(topics.stream().anyMatch(it -> it.startsWith("halves")), topics::toString);
+  }
+
+  /** As a producer would that knows of so many {@code partitions}. */
+  private static void sendEach(String topic, int partitions, int keys, String value, int minute) {
+    for (int number = 0; number < keys; number++) {
+      String key = "k" + number;
+      int hash = Utils.toPositive(Utils.murmur2(key.getBytes(StandardCharsets.UTF_8)));
+      long time = START_MS + minute * MINUTE_MS;
+      producer.send(new ProducerRecord<>(topic, hash % partitions, time, key, value));
+    }
+    producer.flush();
+  }
+
+  private static void grow(String... topics) throws Exception {
+    for (String topic : topics) {
+      cluster.admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(4))).all().get();
+      Wait.until(topic + " to grow", () -> cluster.ends(topic).size() == 4);
+    }
+  }
+}
