@@ -109,8 +109,11 @@ impl Names {
                 list(topics, |(name, _)| name.clone())
             ),
             Awaited::Stop => {
-                format!("{job} has read all that it is to. Stop it, and keep its producers stopped")
+                format!(
+                    "{job} has read all its input. Stop its producers if they run, and then stop {job}"
+                )
             }
+            Awaited::Standstill => format!("an input has grown, so stop {job} if it runs"),
             Awaited::Growth(topics) => format!(
                 "{job} has stopped, with nothing left to read. If no producer runs, add partitions: {}",
                 list(topics, |(name, count)| format!("{name} needs {count}"))

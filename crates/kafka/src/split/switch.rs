@@ -29,6 +29,8 @@ pub enum Awaited {
     EndOfInput(Vec<(String, u32)>),
     /// Stop the job.
     Stop,
+    /// The same, if it runs. An input has grown, so it can read no more.
+    Standstill,
     /// Add partitions to these topics.
     Growth(Vec<(String, u32)>),
     /// Stop the new job, which was started too early.
@@ -76,7 +78,7 @@ impl<'a> Switch<'a> {
         }
         let has_grown = small.len() < inputs.len();
         let busy = || match has_grown {
-            true => Awaited::Stop,
+            true => Awaited::Standstill,
             false => Awaited::EndOfInput(inputs.iter().map(wanted).collect()),
         };
         let quiet = self.still.as_ref().filter(|(_, since)| since.elapsed() >= SPLIT_QUIET_TIME);

@@ -66,10 +66,11 @@ class SplitTest extends JobsInProcess {
     grow("left", "right");
     command.result();
     sendEach("right", 4, KEYS / 2, "match", 0);
-    sendEach("left", 4, KEYS, "third", 14);
+    sendEach("left", 4, KEYS, "third", 20);
     var expected = new ArrayList<String>();
     for (int key = 0; key < KEYS; key++) {
       expected.add("k" + key + "=joined first " + (key < KEYS / 2 ? "match" : null));
+      expected.add("k" + key + "=joined second null");
       expected.addAll(List.of("k" + key + "=window 1", "k" + key + "=window 1"));
     }
     try (var job = start("joins2", shape, settings)) {
@@ -87,7 +88,7 @@ class SplitTest extends JobsInProcess {
     ChildProcess first;
     try (var job = startCounting("frozen", shape, Map.of())) {
       first = cluster.operate("split frozen base frozen2");
-      first.await("frozen2 follows");
+      first.await("divided 2 of 2");
       first.signal("STOP");
       sendEach("in.frozen", 2, KEYS, "", 1);
       cluster.awaitAllOf("frozen", List.of("in.frozen"));
