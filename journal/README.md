@@ -122,6 +122,7 @@ either what was chosen or a target that was missed.
 | [lost-streams-instance](lost-streams-instance.md) | How long do a lost Streams instance's tasks stand still? | 12 to 14 s, with a session timeout of 10 s, and a new owner that aborts its transaction once that has timed out. |
 | [suppress](suppress.md) | How does the buffer of `suppress()` move with its task? | As a fourth kind of store, with an index by time and its totals. Puts do not wait for their old rows. |
 | [clones-in-flight](clones-in-flight.md) | How is a running job with repartition topics cloned? | The whole job pauses for two seconds, Kafka's offsets show that it did, and the snapshot takes the records in flight. |
+| [split](split.md) | How does a Kafka Streams job get twice the partitions? | The command divides a snapshot into new changelogs by declared rules, checks each row, and follows the job until it stops. |
 | [short-spans](short-spans.md) | How does a processor's `fetchAll` of one minute avoid the whole store? | Through the index by time, once a scan has shown that it pays. |
 | [kafka-speed](kafka-speed.md) | What is left between a Streams job and RocksDB's speed? | Waits: for pages, which are now read ahead; for the first rows of a poll; and for room in the tails. |
 | [java-off-heap](java-off-heap.md) | How does the Java client cache rows without costing the collector a third of the CPU? | In pages of direct memory, as a log that is also the CLOCK. |

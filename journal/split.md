@@ -1,0 +1,53 @@
+# How does a Kafka Streams job get twice the partitions?
+
+**The problem.** A job whose input grows from 4 partitions to 8 dies with "invalid partitions". On RocksDB it must process its history again, which 20 TB does not allow.
+An experiment had shown that one rule for each store gives exact output, and that two simpler ways do not: all rows to both children, and each row by the hash of its store's key.
+
+**The decision.** `tidemark split` divides a snapshot into the changelogs of a new job, and then follows the old job's changelogs. Imports fill the new stores from there. The operator stops the job and grows its inputs, and the command sets the offsets.
+
+## Who divides the rows
+
+Only the last was built.
+
+| option | for | against |
+| --- | --- | --- |
+| Fork each manifest, and let compaction drop the sibling's rows | Seconds, at any size. | Files shared between partitions, and a filter in every scan. A subscription's value must change, which a fork cannot do. The changelogs would lack the rows. |
+| Each node divides its own partitions, side by side. The issue asked for this | The rate grows with the cluster. | Nodes know no Kafka, so the changelogs would lack the rows. Such a job starts empty on RocksDB with no error, which is why [`--never-on-rocksdb` was removed](a-clone-reserves-its-partitions.md). |
+| The same, and the command logs the rows too | | The command reads every row anyway, so it is no faster than the next. |
+| **The command divides them on their way to the changelogs** | No new request, no new format, and a clone's producer and marks. | One machine's rate, which is measured below. |
+
+So the copy's rate is the command's, and not the nodes'. What would lift that is several commands that each take some of the 16 copiers. The stop does not depend on it.
+
+## What keeps the new job from starting
+
+| option | against it |
+| --- | --- |
+| Reserve its partitions, as a clone does | A reserved partition takes no import, and the restore that ends a reservation reads every file. The stop would grow with the state. |
+| Streams' own check: the changelogs have 2N partitions and the inputs N | It holds until the inputs grow, also on RocksDB. A command that is killed just then leaves a job that starts without offsets. |
+| A note among the offsets of a group | It expires after a week. |
+| **The clone's mark, which is trimmed last, and which an open now looks for** | The changelogs cannot be compacted until then. |
+
+## Where the rules come from
+
+| option | against it |
+| --- | --- |
+| Try each rule on the rows, and take the one that fits | An empty store, or one partition, fits all. Nothing tells `both` from `one`. |
+| Flags of the command | The operator would guess what the developer knows. |
+| **The job declares them with its topology, and every row is checked** | A job with stores of its own needs one deploy first. |
+
+The check is that the rule's hash modulo N is the partition where the row is. So it also finds a producer with another partitioner, which nobody would have thought to declare.
+
+## The switch
+
+The command does not grow the inputs: that cannot be undone, and other jobs may read them. It does not take the operator's word that producers have stopped either. It reads every unread record, and each must be where its key now belongs.
+So producers may start again as soon as the topics have grown.
+
+Records in flight are drained, and not divided. They could be: but a subscription on its way needs the same change as a stored one, and a windowed key has no declared rule there.
+
+It could have copied only a stopped job's last commit. Instead the changelogs are followed, since each partition then needs only its own snapshot and offset, and the one consistent cut is that of the stopped job.
+
+## A wrong guess in a test
+
+A left join seemed to have lost its unjoined records in a split. It had them all. After a restart Streams' first scan leaves its "earliest time" at the latest row's, so it emits nothing until that one is due. It does the same on RocksDB.
+
+## Checked and measured
