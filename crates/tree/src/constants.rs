@@ -157,6 +157,8 @@ pub const ROWS_BEYOND_MISS: usize = 8;
 /// A page of up to this many rows reads all its runs at once, while the disk has room. That
 /// halves the waves of "the newest ten", for an eighth more blocks. See journal/runs-at-once.md.
 pub const SHORT_PAGE_ROWS: usize = 32;
+/// A longer page is part of a scan, and is not cached.
+pub const MAX_CACHED_PAGE_ROWS: usize = 512;
 /// A page of this many rows or more fetches its likely part of each run, if that is larger.
 pub const LONG_PAGE_ROWS: usize = 256;
 /// It fetches this many times as much, since keys are not spread quite evenly.

@@ -260,7 +260,9 @@ impl<'a> Engine<'a> {
                         Stop::Done { more } => more,
                         Stop::Parked => {
                             self.has_waited_among_dead_rows |= merge.is_among_dead_rows();
-                            let may_cut = self.cut_cold && !*has_missed;
+                            let may_cut = self.cut_cold
+                                && !*has_missed
+                                && self.loads[earlier_loads..].iter().any(|it| it.1.reads_a_file());
                             let start =
                                 may_cut.then(|| known_start(source, range, self.page_bytes));
                             let memory = (&mut merge.loan, allowance);

@@ -24,6 +24,10 @@ pub enum Load<'a> {
 }
 
 impl Load<'_> {
+    pub fn reads_a_file(&self) -> bool {
+        !matches!(self, Self::Cached(_) | Self::Unpack(..) | Self::Room(_))
+    }
+
     /// Whether it is one row that is larger than any read-ahead.
     pub fn is_huge(&self) -> bool {
         matches!(self, Self::Block(_, handle) if handle.end - handle.start > MAX_READ_AHEAD_BYTES)

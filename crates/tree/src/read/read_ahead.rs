@@ -9,7 +9,8 @@ use super::merge_iter::MergeIter;
 use super::source::Source;
 use super::view::View;
 use crate::constants::{
-    ROWS_BEYOND_MISS, SEQUENTIAL_MISSES, SMALL_READ_BYTES, STORAGE_READ_AHEAD_BYTES,
+    MAX_CACHED_PAGE_ROWS, ROWS_BEYOND_MISS, SEQUENTIAL_MISSES, SMALL_READ_BYTES,
+    STORAGE_READ_AHEAD_BYTES,
 };
 use crate::version::Version;
 
@@ -44,11 +45,14 @@ pub fn follow_range(
 
 /// The rows with which `range` begins, as far as the row cache knows them. The reader may come back for
 /// the rest, so that is read ahead; but not the older rows of a prefix, which were let go on purpose.
+/// A long range across prefixes has none. The row cache would keep one row of what is read ahead for it,
+/// so its reader would come back for each row.
 pub fn known_start(source: &Source<'_>, range: RangeRef<'_>, max_bytes: usize) -> Option<Page> {
     let (version, resources) = (source.version, &source.version.io.resources);
-    let page = source.is_durable().then(|| version.cached_page_start(range, max_bytes))??;
-    let is_history =
-        range.direction == Direction::Reverse && source.prefix.of_range(range.keys).is_some();
+    let is_of_prefix = source.prefix.of_range(range.keys).is_some();
+    let may_cut = source.is_durable() && (is_of_prefix || range.limit <= MAX_CACHED_PAGE_ROWS);
+    let page = may_cut.then(|| version.cached_page_start(range, max_bytes))??;
+    let is_history = range.direction == Direction::Reverse && is_of_prefix;
     let rows = range.limit - page.rows.len();
     if page.more
         && rows > 0

@@ -6,12 +6,10 @@ use tidemark_protocol::{Direction, KeyRange, Page, QueryRef, RangeRef, Record};
 use super::cache::RowCache;
 use super::span::{Key, just_after};
 use super::span_table::{Origin, UNKNOWN_LIMIT, record};
+use crate::constants::MAX_CACHED_PAGE_ROWS;
 use crate::format::{Entry, PageBuilder};
 use crate::sst::TableSlot;
 use crate::version::Version;
-
-/// A longer page is part of a scan, and is not cached.
-const MAX_CACHED_PAGE_ROWS: usize = 512;
 
 /// A version that a replica has switched to, with the row cache that goes with it.
 ///

@@ -262,36 +262,50 @@ async fn a_range_in_reverse_that_reads_ahead_to_the_start_of_a_file_misses_no_ro
     }
 }
 
+/// A node without a disk that has read 5 rows from key 1000 on.
+async fn partly_warm(world: &World) -> Node {
+    put(&world.node(&Config::default(), None).claim().await, 0..40_000).await.unwrap();
+    let node = world.node(&Config { memory_bytes: 2 << 20, ..Config::default() }, None);
+    let keys = KeyRange { start: key(1000), end: None };
+    node.refresh().await.page(&keys, Direction::Forward, 5, usize::MAX).await.unwrap();
+    node
+}
+
+/// How many rows a range from there gets that may be cut, and whether it waits for object storage.
+async fn read_with_cut(node: &Node, limit: usize) -> (usize, bool) {
+    let keys = KeyRange { start: key(1000), end: None };
+    let range = RangeRef { keys: (&keys).into(), direction: Direction::Forward, limit };
+    let (view, memory) = (node.tree.view().unwrap(), &node.forest.read_memory());
+    let limits = ReadLimits {
+        page_rows: usize::MAX,
+        page_bytes: usize::MAX,
+        memory,
+        skip_cold: false,
+        cut_cold: true,
+        dead_rows: DeadRows::Pass,
+    };
+    let (queries, mut output) = ([QueryRef::Range(0, range)], ReadOutput::new(usize::MAX));
+    multi_read([&view].into_iter(), queries.into_iter(), limits, &mut output).await.unwrap();
+    let has_waited = !output.storage_wait.is_zero();
+    let results = output.finish();
+    let result = ResultRef::take(&mut &results[..]).unwrap();
+    assert!(result.more && result.records().zip(1000..).all(|(row, at)| row.key == key(at)));
+    (result.records().count(), has_waited)
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_range_that_may_be_cut_ends_with_its_known_rows_and_the_rest_is_read_ahead() {
-    let (world, config) = (World::new(1), Config { memory_bytes: 2 << 20, ..Config::default() });
-    put(&world.node(&Config::default(), None).claim().await, 0..40_000).await.unwrap();
-    let node = world.node(&config, None);
-    let view = node.refresh().await;
-    let keys = KeyRange { start: key(1000), end: None };
-    view.page(&keys, Direction::Forward, 5, usize::MAX).await.unwrap();
-    let range = RangeRef { keys: (&keys).into(), direction: Direction::Forward, limit: 300 };
-    for rows in [5, 300] {
-        let (memory, mut output) = (&node.forest.read_memory(), ReadOutput::new(usize::MAX));
-        let (page_rows, page_bytes) = (usize::MAX, usize::MAX);
-        let limits = ReadLimits {
-            page_rows,
-            page_bytes,
-            memory,
-            skip_cold: false,
-            cut_cold: true,
-            dead_rows: DeadRows::Pass,
-        };
-        let queries = [QueryRef::Range(0, range)].into_iter();
-        multi_read([&view].into_iter(), queries, limits, &mut output).await.unwrap();
-        assert!(output.storage_wait.is_zero());
-        let results = output.finish();
-        let result = ResultRef::take(&mut &results[..]).unwrap();
-        assert!(
-            result.more && result.records().map(|row| row.key).eq((1000..1000 + rows).map(key))
-        );
-        world.settle().await;
-    }
+    let world = World::new(1);
+    let node = partly_warm(&world).await;
+    assert_eq!(read_with_cut(&node, 300).await, (5, false));
+    world.settle().await;
+    assert_eq!(read_with_cut(&node, 300).await, (300, false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_that_is_too_long_for_the_row_cache_is_not_cut() {
+    let world = World::new(1);
+    assert_eq!(read_with_cut(&partly_warm(&world).await, 2000).await.0, 2000);
 }
 
 /// It is unpacked and then copied, and its file is too small to count for either.
