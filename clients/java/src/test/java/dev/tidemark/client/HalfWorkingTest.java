@@ -65,17 +65,25 @@ class HalfWorkingTest {
     }
   }
 
-  /** Changes some keys and reads them all. Returns how many of the reads {@code node} got. */
-  private int readsInARound(Proxy node) {
+  private void changeSomeKeys() {
     write(owner);
     DevCluster.flushAndEvict(owner.partition);
+  }
+
+  /** Reads all keys. Returns how many of the reads {@code node} got. */
+  private int readsOfAllKeys(Proxy node) {
     int before = node.reads.get();
     checkEveryKey(owner);
     return node.reads.get() - before;
   }
 
-  /** The primary may hear of its standby an eighth of a lease after the client has. */
-  private void awaitAStandbyThatAnswers() {
+  private int readsInARound(Proxy node) {
+    changeSomeKeys();
+    return readsOfAllKeys(node);
+  }
+
+  /** One of the owner's reads, as its primary got it. */
+  private Wire.Request aRead() {
     var lastRead = new AtomicReference<Wire.Request>();
     primary.gate =
         request -> {
@@ -83,15 +91,26 @@ class HalfWorkingTest {
           return NodeProxies.AT_ONCE.apply(request);
         };
     readsInARound(primary);
+    return lastRead.get();
+  }
+
+  /**
+   * The primary may hear of its standby an eighth of a lease after the client has. And its floor
+   * does not wait for the standby while the owner asks for one flush after another, as here.
+   */
+  private void awaitAStandbyThatAnswers(Wire.Request read) {
+    var atFloor = read.toBuilder();
+    atFloor.getReadBuilder().getStoresBuilder(0).setAtLeast(owner.partition.state.tail.floor);
     DevCluster.await(
         "a standby that answers",
-        () -> !standby.listener.handler.apply(lastRead.get()).join().hasRefusal());
+        () -> !standby.listener.handler.apply(atFloor.build()).join().hasRefusal());
   }
 
   /** It answers probes at once, as a node with a slow disk does. */
   @Test
   void readsLeaveAPrimaryThatIsMuchSlowerAndReturnWhenItRecovers() {
-    awaitAStandbyThatAnswers();
+    var read = aRead();
+    awaitAStandbyThatAnswers(read);
     var delay = Duration.ofMillis(200);
     primary.gate = request -> Clock.SYSTEM.after(request.hasRead() ? delay.toNanos() : 0);
     // On a busy machine either node seems silent at times, and then both are asked.
@@ -102,7 +121,13 @@ class HalfWorkingTest {
       slowReads += readsInARound(primary) - (hedges.sum() - before);
       assertTrue(slowReads < KEYS / 2, slowReads + " reads went to the slow primary alone");
     }
-    DevCluster.await("a round without the primary", () -> readsInARound(primary) == 0);
+    DevCluster.await(
+        "a round without the primary",
+        () -> {
+          changeSomeKeys();
+          awaitAStandbyThatAnswers(read);
+          return readsOfAllKeys(primary) == 0;
+        });
     primary.gate = NodeProxies.AT_ONCE;
     DevCluster.await("a round without the standby", () -> readsInARound(standby) == 0);
   }
