@@ -1,27 +1,22 @@
 package dev.tidemark.flink;
 
 import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
-import org.apache.flink.runtime.state.InternalKeyContextImpl;
-import org.apache.flink.runtime.state.StateBackend;
 import org.apache.flink.runtime.state.metrics.LatencyTrackingStateConfig;
 
 /** The part of a sync subtask's backend that differs in Flink 1.20. */
 abstract class VersionedKeyedBackend<K> extends AbstractKeyedStateBackend<K> {
   record Tracking(LatencyTrackingStateConfig latencies) {}
 
-  VersionedKeyedBackend(
-      SubtaskState<K> subtask,
-      StateBackend.KeyedStateBackendParameters<K> parameters,
-      Tracking tracking) {
+  VersionedKeyedBackend(BaseParts<K> it, Tracking tracking) {
     super(
-        parameters.getKvStateRegistry(),
-        subtask.keys,
-        parameters.getEnv().getUserCodeClassLoader().asClassLoader(),
-        parameters.getEnv().getExecutionConfig(),
-        parameters.getTtlTimeProvider(),
+        it.queries,
+        it.keys,
+        it.code,
+        it.config,
+        it.clock,
         tracking.latencies,
-        subtask.resources,
-        new InternalKeyContextImpl<>(subtask.keyGroups, parameters.getNumberOfKeyGroups()));
+        it.resources,
+        it.context);
   }
 
   /** Flink has changed the current key or its key group. */

@@ -47,7 +47,7 @@ final class SyncKeyedBackend<K> extends VersionedKeyedBackend<K> {
       SubtaskState<K> subtask,
       StateBackend.KeyedStateBackendParameters<K> parameters,
       Tracking tracking) {
-    super(subtask, parameters, tracking);
+    super(new BaseParts<>(subtask, parameters), tracking);
     this.subtask = subtask;
     prefetcher = new Prefetcher<>(parameters, subtask.store, keySerializer);
     context = new SyncContext<>(keySerializer, numberOfKeyGroups, () -> currentKey, prefetcher);
