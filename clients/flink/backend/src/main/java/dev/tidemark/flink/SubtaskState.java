@@ -11,6 +11,7 @@ import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.Shards;
 import dev.tidemark.flink.config.TidemarkOptions;
+import dev.tidemark.flink.internals.SubmittedJob;
 import dev.tidemark.flink.prefetch.Prefetcher;
 import dev.tidemark.flink.savepoint.CanonicalRestore;
 import dev.tidemark.flink.savepoint.CanonicalSavepoint;
@@ -27,6 +28,7 @@ import java.util.Objects;
 import java.util.concurrent.RunnableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
+import org.apache.flink.configuration.ConfigurationUtils;
 import org.apache.flink.configuration.IllegalConfigurationException;
 import org.apache.flink.configuration.MemorySize;
 import org.apache.flink.configuration.TaskManagerOptions;
@@ -108,11 +110,9 @@ final class SubtaskState<K> {
 
   private static SharedClient client(Settings settings, String zone, Environment environment) {
     var wanted = settings.get(TidemarkOptions.MEMORY);
-    var offHeap =
-        environment
-            .getTaskManagerInfo()
-            .getConfiguration()
-            .getOptional(TaskManagerOptions.TASK_OFF_HEAP_MEMORY);
+    // The State Processor API's environment has this configuration, but no getTmpDirectories().
+    var taskManager = environment.getTaskManagerInfo().getConfiguration();
+    var offHeap = taskManager.getOptional(TaskManagerOptions.TASK_OFF_HEAP_MEMORY);
     if (offHeap.isPresent() && offHeap.get().compareTo(wanted) < 0) {
       throw new IllegalConfigurationException(
           "tidemark.memory is %s, so %s must be at least that, but is %s. Tidemark uses no managed memory, so you can take it from there",
@@ -120,7 +120,7 @@ final class SubtaskState<K> {
     }
     return SharedClient.forState(
         settings.client(wanted.getBytes()).withReadZone(zone),
-        settings.spill(Path.of(environment.getTaskManagerInfo().getTmpDirectories()[0])),
+        settings.spill(Path.of(ConfigurationUtils.parseTempDirectories(taskManager)[0])),
         offHeap.orElse(MemorySize.MAX_VALUE).getBytes());
   }
 
@@ -145,9 +145,9 @@ final class SubtaskState<K> {
     var checkpoint = new CheckpointRestore<K>(isCanonical ? List.of() : handles, userCode);
     // Only what the JobManager sends is the same on all TaskManagers.
     var submitted = environment.getJobConfiguration();
-    var ids = SnapshotIds.ofSubmission(parameters.getJobID(), new Settings(submitted));
-    var lock =
-        new NameLock(store.config(), store.names.job(), parameters.getJobID(), ids, submitted);
+    var job = SubmittedJob.id(parameters);
+    var ids = SnapshotIds.ofSubmission(job, new Settings(submitted));
+    var lock = new NameLock(store.config(), store.names.job(), job, ids, submitted);
     boolean ownsState = settings.claimsSavepoint || checkpoint.wasTakenBy(ids);
     lock.acquire(
         environment.getTaskInfo().getAttemptNumber() > 0,

@@ -19,7 +19,14 @@ public record LastRefusal(Supplier<GlobalAggregateManager> jobManager) {
   }
 
   private String update(String[] newValue) throws IOException {
-    return jobManager.get().updateGlobalAggregate("tidemark-last-refusal", newValue, new Latest());
+    try {
+      return jobManager
+          .get()
+          .updateGlobalAggregate("tidemark-last-refusal", newValue, new Latest());
+    } catch (UnsupportedOperationException e) {
+      // The State Processor API gives its subtasks no JobManager.
+      return "";
+    }
   }
 
   /** An empty input only reads. */
