@@ -113,6 +113,7 @@ either what was chosen or a target that was missed.
 | [flink-rows](flink-rows.md) | How do Flink's states become rows? | In one layout for both APIs, with a row for each element, entry and timer. |
 | [flink-write-back](flink-write-back.md) | Must every version of a row leave a Flink task? | No. A cache of bytes on the heap sends the last one before each checkpoint. Nexmark rose from 1.06 to 1.29 times RocksDB, where the target is 1.6. |
 | [flink-family](flink-family.md) | Must each Flink state lie apart, and each row be whole? | No. An operator is one family, lists are in chunks, and large values in pieces. Three states take one disk read. |
+| [flink-long-keys](flink-long-keys.md) | How do the longest keys of a released checkpoint fit rows that have grown? | Under a hash, with the whole key in the value. That lifts the limit for all but lists. |
 | [flink-complete-cache](flink-complete-cache.md) | How does a family's cache know that it began empty, and where does Nexmark's time go? | By hash tables that take every write until the first eviction. The rest is waiting for memory, and the node's compactions. |
 | [flink-deferred-releases](flink-deferred-releases.md) | Must a release cost PUTs of its own? | No. It rides on the next snapshot, and is confirmed later. |
 | [flink-speed](flink-speed.md) | How does an async operator avoid waiting for batches? | What memory can answer is answered at the call. Only misses go through Flink's buffer. |

@@ -38,13 +38,36 @@ Two later runs took 1,098 and 977 s at loads of up to 220, and failed. Both met 
 That was probably the load. We did not change the test.
 
 On a quieter machine the next run passed in 718 s. The one after it, of the same code, failed three cases of Streams' `ScanTest`: scans of windows and sessions waited for a node 504 to 1,866 times, where under 100 are allowed.
-Their rows were right. Those cases then passed 24 times each in JVMs of their own, so the cause may lie in the node or the JVM that classes share. **It is not found,** and the test is unchanged.
+Their rows were right. Those cases then passed 24 times each in JVMs of their own.
 
-A third run of that code failed those three cases again, and two more tests. **Neither is mended.** Both failed runs had nothing to build, so all lanes began at once.
+A third run of that code failed those three cases again, and two more tests. Both failed runs had nothing to build, so all lanes began at once.
 
 | test | what it found |
 | --- | --- |
 | `no_caller_takes_the_smallest_node_with_a_disk_above_its_memory` | The node reached 132 and 133 MiB, above its limit. It first failed after the scheduler came. **Later** [the cause was found and mended](scheduler.md#answers-that-nothing-counted). |
 | Java's `readsLeaveAPrimaryThatIsMuchSlowerAndReturnWhenItRecovers` | No round of reads went without the slow primary. This was its first failure. |
+
+### `ScanTest`: a full node cut each read-ahead after two rows
+
+We suspected the JVM: its direct memory, its compiler, a thread's buffer. None changed the count by one wait, nor did a node that was stopped for 30 ms in every 40. The cause was the shared node, once other classes had filled its memory.
+With `--memory=128MiB` the cases fail from their second round on.
+
+A node without a disk [cuts a range](cold-takeover.md#the-options) where its row cache ends, and reads the rest in the background. But of a page of over 512 rows the cache keeps only the first row.
+So a sweep's read-ahead of 2,048 rows got two, its next one began at the row that had just been cached, and so on. Key-value stores escaped, since their misses are gets.
+The node also cut when a page only waited for a loan of memory, beyond its first 16 KiB.
+
+| waits in 10,000 rows, in rounds 3 to 6 of the three cases on a node of 128 MiB | |
+| --- | --- |
+| before | 275 to 2,344 |
+| a cut returns the merge's rows, if those are more than the cache's | 66 to 70. It does nothing where the blocks are cold: a test of the tree still got 1 row of 16,000. |
+| **no cut of a long range across prefixes, nor for a loan** | 60 to 64, as on an idle node |
+
+### `HalfWorkingTest`: the test raced the standby
+
+Each round asked for a flush and read at once. For an owner that asks so often, the floor does not wait for the standby, by design. A standby that is behind refuses, and that read goes to the primary.
+On a busy machine the standby lost that race in about a third of the rounds. At a niceness of 12 it lost in over nine of ten, each time with one refusal. We did not see three minutes without a win, as CI did.
+
+The product does what its protocol says, so the test now waits until the standby has the flush, and then allows the primary no read, as before.
+**Not built:** to ask the standby again while the slow primary has the read. That would save such a task one slow read for each flush.
 
 **A mistake.** The commit that made the lanes also undid the commit before it, with the two seams for bundles. No test could notice, since that one changed no behaviour. It was made again.

@@ -54,7 +54,7 @@ We suspect that its new ids are now looked up at the node, and did not check tha
 ## What it costs
 
 - Listing one state's keys, or migrating it, reads all of the operator's states.
-- A key is 2 to 4 bytes longer. One that was that close to the limit of 16 KiB cannot be restored.
+- A key is 2 to 4 bytes longer. One that was that close to the limit of 16 KiB could not be restored, until [long keys](flink-long-keys.md).
 - The owner's filter of keys has all members' rows, where a state with a TTL had its own.
 - A trimmed list that is flushed after each record sends a chunk or two, where it sent two small rows.
 

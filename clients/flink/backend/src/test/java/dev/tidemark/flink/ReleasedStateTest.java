@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What the released builds have saved is restored whole.
@@ -33,10 +34,12 @@ import org.junit.jupiter.params.provider.CsvSource;
  * <p>Each fixture has that build's bucket, and Flink's metadata of a checkpoint and two savepoints.
  * They were taken in two shards, after rounds 1 and 2 of a {@link Sample}. That of c591417b had two
  * subtasks. That of 30b3ca48 had three, and {@link RareKinds} too, and a job on async state.
+ * Another of 30b3ca48 has one subtask with {@link LongestKeys}.
  */
 class ReleasedStateTest {
   @AutoClose private static DevCluster first;
   @AutoClose private static DevCluster second;
+  @AutoClose private static DevCluster withLongKeys;
 
   @AutoClose private final TestJob job = new TestJob();
   @AutoClose private final TestJob rocksDb = new TestJob();
@@ -45,6 +48,7 @@ class ReleasedStateTest {
   static void startOnTheOldBuckets(@TempDir Path folder) throws Exception {
     first = start("c591417b", folder);
     second = start("30b3ca48", folder);
+    withLongKeys = start("30b3ca48-longest-keys", folder);
   }
 
   private static DevCluster start(String build, Path parent) throws Exception {
@@ -104,6 +108,20 @@ class ReleasedStateTest {
       assertEquals(expected.write(3).read(), new Sample(later).read());
       assertEquals(expectedRare.write(3).read(), new RareKinds(later).read());
     }
+  }
+
+  /** Today's rows have keys that are up to 2 bytes longer. */
+  @ParameterizedTest
+  @ValueSource(strings = {"checkpoint", "canonical-savepoint"})
+  void soDoesOneWithTheLongestKeys(String name) throws Exception {
+    configure(withLongKeys, "released", 1);
+    var expected = new LongestKeys(rocksDb.sync(), 0).write(1).write(2);
+    var subtask = job.sync(handles(withLongKeys, name));
+    var restored = new LongestKeys(subtask, 0);
+    assertEquals(expected.read(), restored.read());
+    restored.write(3);
+    var later = job.sync(job.checkpoint(subtask, 4));
+    assertEquals(expected.write(3).read(), new LongestKeys(later, 0).read());
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.state.MapStateDescriptor;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.configuration.Configuration;
@@ -60,6 +61,8 @@ class SecretsInLogsTest {
           getRuntimeContext()
               .getMapState(new MapStateDescriptor<>("map", Types.STRING, Types.STRING));
       map.put(key, VALUE.repeat(repeats));
+      // Only a list refuses a long key.
+      getRuntimeContext().getListState(new ListStateDescriptor<>("list", Types.STRING)).add(VALUE);
       context.timerService().registerEventTimeTimer(1);
       out.collect(map.get(key).length());
     }
@@ -91,7 +94,7 @@ class SecretsInLogsTest {
 
   private void runAll(String tokenFile) throws Exception {
     assertEquals("", run(KEY, 1));
-    assertFails("map", KEY.repeat(1_000), 1);
+    assertFails("the state list", KEY.repeat(1_000), 1);
     assertEquals("", run(KEY, 400_000));
 
     var wrong = Files.writeString(DEV.folder.resolve("wrong.token"), Secrets.WRONG_TOKEN);

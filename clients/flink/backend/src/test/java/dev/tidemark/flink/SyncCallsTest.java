@@ -1,22 +1,21 @@
 package dev.tidemark.flink;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.RecordPacker;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
 import java.util.stream.StreamSupport;
+import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.state.MapState;
 import org.apache.flink.api.common.state.MapStateDescriptor;
 import org.apache.flink.api.common.typeutils.base.IntSerializer;
 import org.apache.flink.api.common.typeutils.base.StringSerializer;
 import org.apache.flink.api.java.tuple.Tuple2;
 import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
-import org.apache.flink.runtime.state.internal.InternalKvState;
 import org.apache.flink.streaming.api.operators.TimerHeapInternalTimer;
 import org.apache.flink.streaming.api.operators.TimerSerializer;
 import org.junit.jupiter.api.AutoClose;
@@ -51,14 +50,14 @@ class SyncCallsTest {
   }
 
   @Test
-  @SuppressWarnings("unchecked")
-  void aPutAllWithAKeyThatIsTooLongWritesNothing() throws Exception {
-    // It leaves no room for a long key's hash.
-    var namespace = "x".repeat(RecordPacker.MAX_KEY_BYTES - 50);
-    ((InternalKvState<?, String, ?>) map).setCurrentNamespace(namespace);
-    var entries = new TreeMap<>(Map.of("short", "", "x".repeat(100), ""));
-    TestJob.assertFails("the state map", () -> map.putAll(entries));
-    assertTrue(map.isEmpty());
+  void aListWhoseKeyIsTooLongFailsWithItsNameAndWritesNothing() throws Exception {
+    var list =
+        subtask.getPartitionedState(
+            "x".repeat(RecordPacker.MAX_KEY_BYTES),
+            StringSerializer.INSTANCE,
+            new ListStateDescriptor<>("amounts", Integer.class));
+    TestJob.assertFails("the state amounts", () -> list.addAll(List.of(1, 2)));
+    assertNull(list.get());
   }
 
   @Test

@@ -4,15 +4,15 @@ import dev.tidemark.client.Range;
 import dev.tidemark.client.ReadBatch;
 import dev.tidemark.client.Row;
 import dev.tidemark.client.RowIterator;
-import dev.tidemark.flink.cache.CacheKey;
 import dev.tidemark.flink.cache.CachedRows;
 import dev.tidemark.flink.rows.Codec;
 import dev.tidemark.flink.rows.Elements;
 import dev.tidemark.flink.rows.LargeValues;
-import dev.tidemark.flink.rows.LongMapKeys;
+import dev.tidemark.flink.rows.LongKeys;
 import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.table.Catalog;
+import dev.tidemark.flink.table.RowPrefix;
 import dev.tidemark.flink.table.StateTable;
 import java.util.AbstractMap;
 import java.util.ArrayDeque;
@@ -131,14 +131,14 @@ final class RowOperations {
     private final RecordCalls record;
     private final Lane lane;
     private final int keyGroup;
-    private final CacheKey prefix;
+    private final RowPrefix prefix;
     private final CachedRows rows;
 
     Scope(RecordCalls record, Lane lane, byte[] prefix) {
       this.record = record;
       this.lane = lane;
       keyGroup = record.key.keyGroup();
-      this.prefix = new CacheKey(prefix);
+      this.prefix = new RowPrefix(prefix, table.shape);
       rows = table.cached(keyGroup);
     }
 
@@ -173,7 +173,7 @@ final class RowOperations {
     }
 
     private byte[] rowKey(Object mapKey) {
-      return entryKey(prefix.bytes, mapKey);
+      return entryKey(prefix.whole, mapKey);
     }
 
     private Step getValue(Function<byte[], Object> result) {
@@ -181,7 +181,7 @@ final class RowOperations {
     }
 
     private Step getEntry(Object mapKey, Function<byte[], Object> result) {
-      var key = LongMapKeys.storedKey(rowKey(mapKey));
+      var key = LongKeys.storedKey(rowKey(mapKey), Shape.MAP);
       return get(() -> rows.entry(prefix, key, false), key, result);
     }
 
@@ -218,7 +218,6 @@ final class RowOperations {
     /** In this API, writing null removes a value or a map's entry. */
     private Runnable put(byte[] key, Object value) {
       var bytes = value == null ? null : encode(value);
-      table.checkSize(key);
       return () -> write(key, bytes);
     }
 
@@ -229,7 +228,7 @@ final class RowOperations {
         case LIST -> table.writeThrough(keyGroup, key, value);
         default -> {
           if (rows.mayHavePieces(key)) {
-            var stored = LongMapKeys.storedKey(key);
+            var stored = LongKeys.storedKey(key, Shape.MAP);
             record.cursors.preserveIfLarge(stored, () -> rows.entry(prefix, stored, true));
           }
           table.putEntry(keyGroup, prefix, key, value);
@@ -397,11 +396,11 @@ final class RowOperations {
 
     @SuppressWarnings("serial")
     private Object item(StateRequestType type, Row stored) {
-      var row = LongMapKeys.expand(stored);
+      var row = Shape.MAP.expand(stored);
       if (type == StateRequestType.MAP_ITER_VALUE) {
         return decode(row.value);
       }
-      var key = codec.read(mapKeys, row.key, prefix.bytes.length);
+      var key = codec.read(mapKeys, row.key, prefix.whole.length);
       if (type == StateRequestType.MAP_ITER_KEY) {
         return key;
       }

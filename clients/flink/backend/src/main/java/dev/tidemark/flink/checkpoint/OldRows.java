@@ -6,7 +6,7 @@ import dev.tidemark.client.Row;
 import dev.tidemark.client.Wire;
 import dev.tidemark.flink.cache.CacheKey;
 import dev.tidemark.flink.rows.Elements;
-import dev.tidemark.flink.rows.LongMapKeys;
+import dev.tidemark.flink.rows.LongKeys;
 import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.store.StoreNames;
@@ -21,9 +21,11 @@ import java.util.HexFormat;
  * <pre>
  * value  group  state  escaped(key, namespace)                             the value
  * list   group  state  escaped(key, namespace)  00 01  offset              one element
- * map    group  state  escaped(key, namespace)  00 01  the entry's key     as today
+ * map    group  state  escaped(key, namespace)  00 01  the entry's key     flags, the value
  * timer  group  state                           00 01  time, key, ...      nothing
  * </pre>
+ *
+ * <p>Only maps had {@link LongKeys}, whose values had the entry's key without the map's prefix.
  */
 final class OldRows {
   private static final int HEADER_BYTES = RowKeys.KEY_GROUP_BYTES + Integer.BYTES;
@@ -44,7 +46,7 @@ final class OldRows {
 
   /** Rows must come in order. */
   static void copy(int keyGroup, Row stored, StateTable table) {
-    var row = table.shape == Shape.MAP ? LongMapKeys.expand(stored, suffixStart(stored)) : stored;
+    var row = table.shape == Shape.MAP ? LongKeys.expand(stored, suffixStart(stored)) : stored;
     int suffixStart = suffixStart(row);
     int end = table.shape == Shape.VALUE ? suffixStart : suffixStart - 2;
     var owner = RowKeys.unescape(row.key, HEADER_BYTES, end);

@@ -3,10 +3,12 @@ package dev.tidemark.flink.prefetch;
 import dev.tidemark.flink.cache.CacheKey;
 import dev.tidemark.flink.cache.Hint;
 import dev.tidemark.flink.rows.KeyCodec;
-import dev.tidemark.flink.rows.LongMapKeys;
+import dev.tidemark.flink.rows.LongKeys;
 import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.rows.SerializedKey;
+import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.table.Catalog;
+import dev.tidemark.flink.table.RowPrefix;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -24,6 +26,7 @@ public final class PrefetchedState<N> {
   private static final int EAGER_SAMPLES = 4;
 
   private final Prefetcher<?> prefetcher;
+  private final Shape shape;
   private final Hint.Kind kind;
   private final TypeSerializer<N> namespaces;
   private final KeyCodec<?, N> keys;
@@ -43,8 +46,9 @@ public final class PrefetchedState<N> {
       int inputs) {
     this.prefetcher = prefetcher;
     var table = state.table();
+    shape = table.shape;
     kind =
-        switch (table.shape) {
+        switch (shape) {
           case LIST -> Hint.Kind.LIST;
           case MAP -> Hint.Kind.MAP;
           default -> Hint.Kind.VALUE;
@@ -110,10 +114,14 @@ public final class PrefetchedState<N> {
     return reads.common().size() + lookups.common().size();
   }
 
+  private RowPrefix prefix(SerializedKey key, N namespace) {
+    return new RowPrefix(keys.prefix(key, namespace), shape);
+  }
+
   /** Adds what any record with this key will read. */
   void addHints(SerializedKey key, List<Hint> hints) {
     for (N namespace : reads.common()) {
-      hints.add(new Hint(kind, keys.prefix(key, namespace)));
+      hints.add(new Hint(kind, prefix(key, namespace), null));
     }
   }
 
@@ -122,9 +130,10 @@ public final class PrefetchedState<N> {
     var mapKey = lookups.common().isEmpty() ? null : guesses[input].of(record);
     if (mapKey != null) {
       for (N namespace : lookups.common()) {
-        var prefix = keys.prefix(key, namespace);
-        var entry = LongMapKeys.storedKey(RowKeys.withSuffix(prefix, mapKey, 0, mapKey.length));
-        hints.add(new Hint(Hint.Kind.ENTRY, new CacheKey(prefix), new CacheKey(entry)));
+        var prefix = prefix(key, namespace);
+        var entry = RowKeys.withSuffix(prefix.bytes, mapKey, 0, mapKey.length);
+        hints.add(
+            new Hint(Hint.Kind.ENTRY, prefix, new CacheKey(LongKeys.storedKey(entry, shape))));
       }
     }
   }
@@ -134,7 +143,7 @@ public final class PrefetchedState<N> {
   void addHint(
       SerializedKey key, TypeSerializer<?> timersNamespaces, Object namespace, List<Hint> hints) {
     if (timersNamespaces.equals(namespaces)) {
-      hints.add(new Hint(kind, keys.prefix(key, (N) namespace)));
+      hints.add(new Hint(kind, prefix(key, (N) namespace), null));
     }
   }
 }

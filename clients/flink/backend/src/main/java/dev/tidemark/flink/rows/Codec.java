@@ -71,7 +71,7 @@ public final class Codec {
             serializer,
             value,
             shape.valueOffset(),
-            shape == Shape.MAP ? LongMapKeys.valueEnd(value) : value.length);
+            shape.valueOffset() > 0 ? LongKeys.valueEnd(value) : value.length);
   }
 
   /** Adds the objects in {@code elements} to {@code list}. */

@@ -45,6 +45,7 @@ public final class RowKeys {
   private static final int BASE = 255;
   private static final byte CLOSE = 1;
   private static final byte ESCAPE = 2;
+  private static final byte[] HASHED = {0, ESCAPE, 3};
 
   private RowKeys() {}
 
@@ -115,6 +116,22 @@ public final class RowKeys {
       int keyGroup, int stateId, Shape shape, byte[] bytes, int from, int to) {
     var start = shape == Shape.QUEUE ? timersStart(keyGroup) : digits(keyGroup);
     return closed(start, bytes, from, to, markBytes(shape), stateId);
+  }
+
+  /**
+   * What stands for a {@link #prefix} that is too long: in place of its key and namespace, 00 02 03
+   * and its escaped SHA-256. No key is escaped to those three bytes.
+   */
+  static byte[] hashedPrefix(byte[] prefix, Shape shape) {
+    var hash = sha256(prefix, 0);
+    var start = withSuffix(Arrays.copyOf(prefix, KEY_GROUP_BYTES), HASHED, 0, HASHED.length);
+    return closed(start, hash, 0, hash.length, markBytes(shape), stateId(prefix));
+  }
+
+  /** Whether a state's row has a {@link #hashedPrefix}. */
+  public static boolean isHashed(byte[] rowKey) {
+    return Arrays.equals(
+        rowKey, KEY_GROUP_BYTES, KEY_GROUP_BYTES + HASHED.length, HASHED, 0, HASHED.length);
   }
 
   private static int markBytes(Shape shape) {

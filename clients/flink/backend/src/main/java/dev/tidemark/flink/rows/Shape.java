@@ -12,13 +12,14 @@ import org.apache.flink.runtime.state.metainfo.StateMetaInfoSnapshot;
 /**
  * What a state keeps for each key and namespace. It decides how its rows look. But for a timer's,
  * each row's value starts with a byte of flags, and may be cut into {@link LargeValues}' pieces.
+ * See also {@link LongKeys}.
  */
 public enum Shape {
   /** One row: a value, reducing or aggregating state. */
   VALUE,
   /** A row for each {@link Elements#chunk}. Its key ends with the offset of its first write. */
   LIST,
-  /** A row for each entry. Its flags are 1 for null. See also {@link LongMapKeys}. */
+  /** A row for each entry. Its flags are 1 for null. */
   MAP,
   /** A row for each timer, with an empty value. */
   QUEUE;
@@ -73,7 +74,8 @@ public enum Shape {
 
   /** A stored row as it was written. */
   public Row expand(Row stored) {
-    return this == MAP ? LongMapKeys.expand(stored) : stored;
+    var row = this == LIST ? stored : LongKeys.expand(stored, 0);
+    return this == QUEUE && row != stored ? row.withValue(new byte[0]) : row;
   }
 
   /** The serializer of one row's value, from that of the whole state. */

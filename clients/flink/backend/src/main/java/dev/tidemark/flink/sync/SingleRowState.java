@@ -1,9 +1,9 @@
 package dev.tidemark.flink.sync;
 
-import dev.tidemark.flink.cache.CacheKey;
 import dev.tidemark.flink.cache.CachedRows;
 import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.table.Catalog;
+import dev.tidemark.flink.table.RowPrefix;
 import java.util.Collection;
 import java.util.List;
 import org.apache.flink.api.common.functions.ReduceFunction;
@@ -32,9 +32,9 @@ abstract class SingleRowState<K, N, V> extends SyncState<K, N, V> {
   }
 
   @Override
-  final byte[] query(CachedRows rows, CacheKey prefix) {
-    var value = rows.value(prefix, true).value;
-    return value == null ? null : Shape.VALUE.toCanonical(value);
+  final byte[] query(CachedRows rows, RowPrefix prefix) {
+    var row = rows.value(prefix, true);
+    return row.value == null ? null : Shape.VALUE.toCanonical(Shape.VALUE.expand(row).value);
   }
 
   final void merge(N target, Collection<N> sources, ReduceFunction<V> merger) throws Exception {

@@ -1,10 +1,10 @@
 package dev.tidemark.flink.sync;
 
-import dev.tidemark.flink.cache.CacheKey;
 import dev.tidemark.flink.cache.CachedRows;
 import dev.tidemark.flink.rows.Elements;
 import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.table.Catalog;
+import dev.tidemark.flink.table.RowPrefix;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -92,7 +92,7 @@ final class SyncListState<K, N, E> extends SyncState<K, N, List<E>>
   }
 
   @Override
-  byte[] query(CachedRows cached, CacheKey prefix) {
+  byte[] query(CachedRows cached, RowPrefix prefix) {
     var all = new Elements();
     PagedRows.ofList(cached, prefix).forEachRemaining(it -> all.addAll(Elements.ofChunk(it.value)));
     return all.size() == 0 ? null : all.toCanonical();

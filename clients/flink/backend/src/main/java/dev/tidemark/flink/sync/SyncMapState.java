@@ -1,11 +1,11 @@
 package dev.tidemark.flink.sync;
 
 import dev.tidemark.client.Row;
-import dev.tidemark.flink.cache.CacheKey;
 import dev.tidemark.flink.cache.CachedRows;
-import dev.tidemark.flink.rows.LongMapKeys;
+import dev.tidemark.flink.rows.LongKeys;
 import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.table.Catalog;
+import dev.tidemark.flink.table.RowPrefix;
 import java.io.ByteArrayOutputStream;
 import java.util.AbstractMap;
 import java.util.ArrayList;
@@ -29,12 +29,12 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
   }
 
   private byte[] rowKey(U key) {
-    return codec.key(prefix().bytes, mapKeys, key);
+    return codec.key(prefix().whole, mapKeys, key);
   }
 
   private byte[] read(U key) {
     var rowKey = rowKey(key);
-    var value = rows().entry(prefix(), LongMapKeys.storedKey(rowKey), true).value;
+    var value = rows().entry(prefix(), LongKeys.storedKey(rowKey, Shape.MAP), true).value;
     noteLookup(rowKey, value != null);
     return value;
   }
@@ -60,7 +60,6 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
       var rows = new ArrayList<Row>();
       map.forEach(
           (key, value) -> rows.add(Row.of(rowKey(key), codec.value(Shape.MAP, mapValues, value))));
-      rows.forEach(row -> table.checkSize(row.key));
       rows.forEach(row -> table.putEntry(keyGroup(), prefix(), row.key, row.value));
     }
   }
@@ -116,7 +115,7 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
 
           @Override
           public T next() {
-            last = new StoredEntry(keyGroup, prefix, LongMapKeys.expand(rows.next()));
+            last = new StoredEntry(keyGroup, prefix, Shape.MAP.expand(rows.next()));
             return part.apply(last);
           }
 
@@ -134,14 +133,14 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
    */
   private final class StoredEntry implements Map.Entry<U, V> {
     private final int keyGroup;
-    private final CacheKey prefix;
+    private final RowPrefix prefix;
     private final byte[] rowKey;
     private byte[] rowValue;
     private boolean isRemoved;
     private U key;
     private V value;
 
-    StoredEntry(int keyGroup, CacheKey prefix, Row row) {
+    StoredEntry(int keyGroup, RowPrefix prefix, Row row) {
       this.keyGroup = keyGroup;
       this.prefix = prefix;
       rowKey = row.key;
@@ -150,7 +149,7 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
 
     @Override
     public U getKey() {
-      key = key != null ? key : codec.read(mapKeys, rowKey, prefix.bytes.length);
+      key = key != null ? key : codec.read(mapKeys, rowKey, prefix.whole.length);
       return key;
     }
 
@@ -187,11 +186,11 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
   }
 
   @Override
-  byte[] query(CachedRows rows, CacheKey prefix) {
+  byte[] query(CachedRows rows, RowPrefix prefix) {
     var out = new ByteArrayOutputStream();
     for (var stored : PagedRows.ofMap(rows, prefix).toList()) {
-      var row = LongMapKeys.expand(stored);
-      out.write(row.key, prefix.bytes.length, row.key.length - prefix.bytes.length);
+      var row = Shape.MAP.expand(stored);
+      out.write(row.key, prefix.whole.length, row.key.length - prefix.whole.length);
       out.write(row.value, 0, Shape.MAP.isNull(row.value) ? 1 : row.value.length);
     }
     return out.size() == 0 ? null : out.toByteArray();

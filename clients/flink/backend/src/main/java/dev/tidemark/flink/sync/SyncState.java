@@ -1,12 +1,12 @@
 package dev.tidemark.flink.sync;
 
-import dev.tidemark.flink.cache.CacheKey;
 import dev.tidemark.flink.cache.CachedRows;
 import dev.tidemark.flink.prefetch.PrefetchedState;
 import dev.tidemark.flink.rows.Codec;
 import dev.tidemark.flink.rows.KeyCodec;
 import dev.tidemark.flink.rows.SerializedKey;
 import dev.tidemark.flink.table.Catalog;
+import dev.tidemark.flink.table.RowPrefix;
 import dev.tidemark.flink.table.StateTable;
 import java.io.IOException;
 import java.util.Objects;
@@ -34,7 +34,7 @@ public abstract class SyncState<K, N, V> implements InternalKvState<K, N, V> {
   private N namespace;
 
   /** The last {@link #prefix}, and what it was made of. */
-  private CacheKey prefix;
+  private RowPrefix prefix;
 
   private SerializedKey prefixKey;
   private N prefixNamespace;
@@ -84,10 +84,10 @@ public abstract class SyncState<K, N, V> implements InternalKvState<K, N, V> {
   }
 
   /** Of the current key and namespace. */
-  final CacheKey prefix() {
+  final RowPrefix prefix() {
     var key = currentKey();
     if (key != prefixKey || namespace != prefixNamespace || !hasImmutableNamespaces) {
-      prefix = new CacheKey(keys.prefix(key, namespace));
+      prefix = new RowPrefix(keys.prefix(key, namespace), table.shape);
       prefixKey = key;
       prefixNamespace = namespace;
     }
@@ -95,7 +95,7 @@ public abstract class SyncState<K, N, V> implements InternalKvState<K, N, V> {
   }
 
   /** As {@link #prefix}, for a read that a prefetch could answer. */
-  final CacheKey prefixToRead() {
+  final RowPrefix prefixToRead() {
     prefetched.noteRead(currentKey(), namespace);
     return prefix();
   }
@@ -138,11 +138,11 @@ public abstract class SyncState<K, N, V> implements InternalKvState<K, N, V> {
     var prefix =
         new KeyCodec<>(table.id, table.shape, safeKeys, safeNamespaces)
             .prefix(keyGroup, wanted.f0, wanted.f1);
-    return query(table.cached(keyGroup), new CacheKey(prefix));
+    return query(table.cached(keyGroup), new RowPrefix(prefix, table.shape));
   }
 
   /** The state as {@link KvStateSerializer} reads it, or null. Any thread may call it. */
-  abstract byte[] query(CachedRows rows, CacheKey prefix);
+  abstract byte[] query(CachedRows rows, RowPrefix prefix);
 
   /** Flink then leaves the cleanup of expired rows to the nodes. */
   @Override

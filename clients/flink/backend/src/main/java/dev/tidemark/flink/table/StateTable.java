@@ -7,7 +7,7 @@ import dev.tidemark.client.Row;
 import dev.tidemark.flink.cache.CacheKey;
 import dev.tidemark.flink.cache.CachedRows;
 import dev.tidemark.flink.rows.Elements;
-import dev.tidemark.flink.rows.LongMapKeys;
+import dev.tidemark.flink.rows.LongKeys;
 import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.store.Shard;
@@ -80,20 +80,20 @@ public final class StateTable {
   }
 
   /** For a state with one row for each key and namespace. A null value deletes. */
-  public void putValue(int keyGroup, CacheKey key, byte[] value) {
-    checkSize(key.bytes.length);
-    cached(keyGroup).putValue(key, value, hasTtl, timestamp(keyGroup));
+  public void putValue(int keyGroup, RowPrefix key, byte[] value) {
+    var stored = key.bytes == key.whole ? value : LongKeys.withKey(value, key.whole);
+    cached(keyGroup).putValue(key, stored, hasTtl, timestamp(keyGroup));
   }
 
   /** For a map or a queue of timers. A null value deletes. */
   public void putEntry(int keyGroup, CacheKey prefix, byte[] key, byte[] value) {
-    var row = checkedRow(key, value);
+    var row = storedRow(key, value);
     cached(keyGroup).putEntry(prefix, row.key, row.value, false, timestamp(keyGroup));
   }
 
   /** The same for a key that is known to have no row. If it goes again soon, it costs no write. */
   public void putNewEntry(int keyGroup, CacheKey prefix, byte[] key, byte[] value) {
-    var row = checkedRow(key, value);
+    var row = storedRow(key, value);
     cached(keyGroup).putEntry(prefix, row.key, row.value, true, timestamp(keyGroup));
   }
 
@@ -111,39 +111,24 @@ public final class StateTable {
 
   /** Writes a row of any shape past the cache. A null value deletes. */
   public void writeThrough(int keyGroup, byte[] key, byte[] value) {
-    var row = checkedRow(key, value);
+    var row = storedRow(key, value);
     cached(keyGroup).writeThrough(row.key, row.value, timestamp(keyGroup));
   }
 
-  /** Throws unless a row can have this key. A call checks all its rows before it writes any. */
-  public void checkSize(byte[] key) {
-    checkSize((shape == Shape.MAP ? LongMapKeys.storedKey(key) : key).length);
-  }
-
-  /** The same for a list's rows. */
+  /** Throws unless a list's rows can have this prefix. A call checks that before it writes. */
   public void checkSize(CacheKey prefix, Elements elements) {
-    if (elements.size() > 0) {
-      checkSize(prefix.bytes.length + Long.BYTES);
-    }
-  }
-
-  /** The row as it is stored. */
-  private Row checkedRow(byte[] key, byte[] value) {
-    var row =
-        shape == Shape.MAP
-            ? Row.of(LongMapKeys.storedKey(key), LongMapKeys.storedValue(key, value))
-            : Row.of(key, value);
-    checkSize(row.key.length);
-    return row;
-  }
-
-  private void checkSize(int keyBytes) {
     try {
-      RecordPacker.check(keyBytes, 0);
+      RecordPacker.check(elements.size() == 0 ? 0 : prefix.bytes.length + Long.BYTES, 0);
     } catch (Failure e) {
       throw new FlinkRuntimeException(
           "could not write the state " + name + ": " + e.getMessage(), e);
     }
+  }
+
+  /** The row as it is stored. One that already is stays the same. */
+  private Row storedRow(byte[] key, byte[] value) {
+    var stored = LongKeys.storedKey(key, shape);
+    return Row.of(stored, stored == key ? value : LongKeys.withKey(value, key));
   }
 
   /** Adds a row of another partition, whose offsets mean nothing here. Rows must come in order. */
@@ -163,6 +148,9 @@ public final class StateTable {
   /** The key of each of its values, lists or maps in a key group. */
   public Stream<byte[]> prefixes(int keyGroup) {
     return storedRows(keyGroup)
+        .map(row -> RowKeys.isHashed(row.key) ? cached(keyGroup).whole(row) : row)
+        .filter(row -> row.value != null)
+        .map(row -> RowKeys.isHashed(row.key) ? shape.expand(row) : row)
         .map(row -> new CacheKey(RowKeys.prefixOf(row.key)))
         .distinct()
         .map(prefix -> prefix.bytes);

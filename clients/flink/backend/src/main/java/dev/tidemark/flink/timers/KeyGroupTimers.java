@@ -4,14 +4,16 @@ import dev.tidemark.client.Range;
 import dev.tidemark.client.ReadBatch;
 import dev.tidemark.flink.cache.CacheKey;
 import dev.tidemark.flink.rows.Codec;
+import dev.tidemark.flink.rows.LongKeys;
 import dev.tidemark.flink.rows.RowKeys;
+import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.table.Catalog;
 import dev.tidemark.flink.table.StateTable;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.runtime.state.InternalPriorityQueue;
@@ -35,8 +37,8 @@ final class KeyGroupTimers<T> extends AbstractHeapPriorityQueueElement
   private final Range all;
   private final Codec codec = new Codec();
 
-  /** The keys of all rows before {@link #unread}. */
-  private final TreeSet<byte[]> head = new TreeSet<>(Range::compare);
+  /** The whole keys of all rows before {@link #unread}, by their stored keys. */
+  private final TreeMap<byte[], byte[]> head = new TreeMap<>(Range::compare);
 
   /** Null if the head has all timers. */
   private Range unread;
@@ -65,7 +67,7 @@ final class KeyGroupTimers<T> extends AbstractHeapPriorityQueueElement
   }
 
   private void take(ReadBatch.Page page) {
-    page.rows().forEach(row -> head.add(row.key));
+    page.rows().forEach(row -> head.put(row.key, Shape.QUEUE.expand(row).key));
     unread = page.rest();
   }
 
@@ -83,7 +85,7 @@ final class KeyGroupTimers<T> extends AbstractHeapPriorityQueueElement
       while (head.isEmpty() && unread != null) {
         take(table.cached(keyGroup).entries(prefix, unread, capacity / 2, true));
       }
-      first = head.isEmpty() ? null : timer(head.first());
+      first = head.isEmpty() ? null : timer(head.firstEntry().getValue());
     }
     return first;
   }
@@ -96,7 +98,7 @@ final class KeyGroupTimers<T> extends AbstractHeapPriorityQueueElement
         announcer.announce(this);
       }
       announced = Math.max(0, announced - 1);
-      table.putEntry(keyGroup, prefix, head.pollFirst(), null);
+      table.putEntry(keyGroup, prefix, head.pollFirstEntry().getKey(), null);
       first = null;
     }
     return timer;
@@ -107,7 +109,7 @@ final class KeyGroupTimers<T> extends AbstractHeapPriorityQueueElement
   }
 
   Iterator<byte[]> unannounced() {
-    var keys = head.iterator();
+    var keys = head.values().iterator();
     for (int skipped = 0; skipped < announced && keys.hasNext(); skipped++) {
       keys.next();
     }
@@ -123,35 +125,36 @@ final class KeyGroupTimers<T> extends AbstractHeapPriorityQueueElement
   /** Returns whether the first timer may have changed, as {@link #remove} does. */
   @Override
   public boolean add(T timer) {
-    var key = codec.key(all.start(), serializer, timer);
+    var whole = codec.key(all.start(), serializer, timer);
+    var key = LongKeys.storedKey(whole, Shape.QUEUE);
     if (isUnread(key)) {
-      table.putEntry(keyGroup, prefix, key, NO_VALUE);
+      table.putEntry(keyGroup, prefix, whole, NO_VALUE);
       return head.isEmpty();
     }
     // Windows register the same timer for every record.
-    if (head.contains(key)) {
+    if (head.containsKey(key)) {
       return false;
     }
-    table.putNewEntry(keyGroup, prefix, key, NO_VALUE);
-    head.add(key);
+    table.putNewEntry(keyGroup, prefix, whole, NO_VALUE);
+    head.put(key, whole);
     if (head.size() > capacity) {
-      unread = new Range(head.pollLast(), all.end());
+      unread = new Range(head.pollLastEntry().getKey(), all.end());
     }
     return forgetIfFirst(key);
   }
 
   @Override
   public boolean remove(T timer) {
-    var key = codec.key(all.start(), serializer, timer);
+    var key = LongKeys.storedKey(codec.key(all.start(), serializer, timer), Shape.QUEUE);
     boolean wasFirst = head.isEmpty() ? unread != null : forgetIfFirst(key);
-    if (isUnread(key) || head.remove(key)) {
+    if (isUnread(key) || head.remove(key) != null) {
       table.putEntry(keyGroup, prefix, key, null);
     }
     return wasFirst;
   }
 
   private boolean forgetIfFirst(byte[] key) {
-    boolean isFirst = Arrays.equals(key, head.first());
+    boolean isFirst = Arrays.equals(key, head.firstKey());
     first = isFirst ? null : first;
     return isFirst;
   }
