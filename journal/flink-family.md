@@ -65,6 +65,7 @@ A large value that is not cached waits for one round trip of its own, which halv
 
 The last cost above is why 4,000 trimmed lists in 16 MiB still lose. A million records sent 1.5 GB, whose tails left the cache no room. The newest chunk could instead say how many of the list's first elements are gone,
 and the list could be rewritten once in sixteen flushes. Every reader of a long list would then need its last chunk first.
+[Smaller chunks for trimmed lists](alternatives/small-chunks.patch) need no new layout, and would send a third of the bytes for 200 numbers (calculated). That patch has not been compiled, tested or timed.
 
 ## How it is checked
 
