@@ -7,12 +7,17 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.tidemark.client.RecordPacker;
 import dev.tidemark.flink.config.TidemarkOptions;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.flink.api.common.state.MapState;
 import org.apache.flink.api.common.state.MapStateDescriptor;
 import org.apache.flink.api.common.state.StateTtlConfig;
+import org.apache.flink.api.common.state.v2.ValueState;
+import org.apache.flink.api.common.state.v2.ValueStateDescriptor;
 import org.apache.flink.api.common.typeutils.base.StringSerializer;
+import org.apache.flink.api.java.tuple.Tuple2;
 import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
+import org.apache.flink.runtime.state.v2.internal.InternalPartitionedState;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,5 +101,44 @@ class LongMapKeysTest {
     subtask.drain();
     assertEquals(expected, found);
     check(map(job.sync(job.checkpoint(subtask.backend, 1)), false));
+  }
+
+  @Test
+  @SuppressWarnings("unchecked")
+  void asyncStateTakesALongNamespace() throws Exception {
+    var subtask = job.async();
+    var found = new HashMap<String, String>();
+    for (int round = 1; round <= 2; round++) {
+      var backend = subtask.backend;
+      org.apache.flink.api.common.state.v2.MapState<String, String> map =
+          backend.getOrCreateKeyedState(
+              LONG,
+              StringSerializer.INSTANCE,
+              new org.apache.flink.api.common.state.v2.MapStateDescriptor<>(
+                  "rows", String.class, String.class));
+      ValueState<String> value =
+          backend.getOrCreateKeyedState(
+              LONG, StringSerializer.INSTANCE, new ValueStateDescriptor<>("value", String.class));
+      boolean writes = round == 1;
+      subtask.record(
+          1,
+          () -> {
+            ((InternalPartitionedState<String>) map).setCurrentNamespace(LONG);
+            ((InternalPartitionedState<String>) value).setCurrentNamespace(LONG);
+            if (writes) {
+              map.putAll(expected);
+              value.update("value");
+            }
+            found.clear();
+            map.keys().forEach(key -> found.put(key, map.get(key)));
+            assertEquals("value", value.value());
+          });
+      subtask.drain();
+      assertEquals(expected, found);
+      subtask = job.async(job.checkpoint(backend, round));
+    }
+    assertEquals(
+        List.of(Tuple2.of(1, LONG)),
+        job.sync(job.checkpoint(subtask.backend, 3)).getKeysAndNamespaces("value").toList());
   }
 }
