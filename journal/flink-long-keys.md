@@ -18,11 +18,12 @@ Lists keep the limit: their keys did not grow, and their chunks are made below t
 
 ## The State Processor API
 
-It had no test, and the first one found two faults. Reading a canonical savepoint through another backend was right.
+It had no test, and the first one found three faults. Reading a canonical savepoint through another backend was right.
 
 | fault | cause |
 | --- | --- |
 | No savepoint could be read or written through this backend. Flink's writer then hangs. | [The file of tails](tails-in-a-file.md) asked for `getTmpDirectories()`, which that API's environment refuses. No release has this. |
 | With a parallelism above 1, the subtasks refused each other the job's name, with the message "This method should never be called". | The API makes up a job's id for each subtask, and has no JobManager to keep a refusal. |
+| Once those were mended, the writer left an empty savepoint, and its job succeeded. | Flink opens two backends for each of its subtasks. The unused one fenced the other, and Flink swallowed the error. Such a subtask now gets the heap's backend, since the savepoint is canonical anyway. With RocksDB in its place the writer hung, perhaps for want of managed memory. |
 
-Its writer calls the runtime's internals, so 2.3.0's does not run on 2.3.1, and we could not get 2.3.1's. That case runs on 2.2.1.
+Its writer calls the runtime's internals, so 2.3.0's does not run on 2.3.1, and we could not get 2.3.1's. That case runs on 2.2.1. None runs on 1.20.

@@ -100,6 +100,8 @@
                 <exclude>**/LongMapKeysTest*</exclude>
                 <exclude>**/ReleasedStateTest*</exclude>
                 <exclude>**/SettingsTest*</exclude>
+                <!-- That API's functions differ in 1.20. -->
+                <exclude>**/StateProcessorTest*</exclude>
               </testExcludes>
             </configuration>
           </plugin>

@@ -11,7 +11,7 @@ import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.Shards;
 import dev.tidemark.flink.config.TidemarkOptions;
-import dev.tidemark.flink.internals.SubmittedJob;
+import dev.tidemark.flink.internals.StateProcessor;
 import dev.tidemark.flink.prefetch.Prefetcher;
 import dev.tidemark.flink.savepoint.CanonicalRestore;
 import dev.tidemark.flink.savepoint.CanonicalSavepoint;
@@ -145,7 +145,7 @@ final class SubtaskState<K> {
     var checkpoint = new CheckpointRestore<K>(isCanonical ? List.of() : handles, userCode);
     // Only what the JobManager sends is the same on all TaskManagers.
     var submitted = environment.getJobConfiguration();
-    var job = SubmittedJob.id(parameters);
+    var job = StateProcessor.jobId(parameters);
     var ids = SnapshotIds.ofSubmission(job, new Settings(submitted));
     var lock = new NameLock(store.config(), store.names.job(), job, ids, submitted);
     boolean ownsState = settings.claimsSavepoint || checkpoint.wasTakenBy(ids);

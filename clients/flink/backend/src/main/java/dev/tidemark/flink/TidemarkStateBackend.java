@@ -4,6 +4,7 @@ import dev.tidemark.flink.cluster.ReleaseTargets;
 import dev.tidemark.flink.cluster.ReleasingStorage;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
+import dev.tidemark.flink.internals.StateProcessor;
 import java.io.IOException;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.configuration.Configuration;
@@ -84,6 +85,9 @@ public final class TidemarkStateBackend extends VersionedStateBackend implements
     if (rocksDb != null) {
       return besideAsyncState(
           ((AbstractStateBackend) rocksDb).createKeyedStateBackend(parameters), settings);
+    }
+    if (StateProcessor.mayWrite(parameters)) {
+      return new HashMapStateBackend().createKeyedStateBackend(parameters);
     }
     return new SyncKeyedBackend<>(open(parameters), parameters, tracking(parameters));
   }

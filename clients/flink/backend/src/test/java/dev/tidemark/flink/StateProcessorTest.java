@@ -58,7 +58,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Flink's State Processor API reads a job's savepoints, and writes its first. */
-class StateProcessorTest {
+class StateProcessorTest implements FlushesReleases {
   private static final int KEYS = 100;
   private static final String UID = "amounts";
   private static final OperatorIdentifier OPERATOR = OperatorIdentifier.forUid(UID);
