@@ -23,6 +23,7 @@ use crate::names::Author;
 use crate::piece::Piece;
 use crate::roster::{Roster, slot_of};
 use crate::seal::is_sealed;
+use crate::standalone::take_over;
 use crate::windows::Windows;
 use crate::writer::{Claim, Writer};
 
@@ -36,8 +37,10 @@ pub struct Bundles(Arc<Shared>);
 struct Shared {
     env: Env,
     storage: Storage,
-    /// A tool has no placement and writes nothing.
+    /// A tool has no placement, and writes nothing unless it claims.
     is_tool: bool,
+    /// Locked while a tool takes the bucket over. `None` unless it may.
+    taking_over: Option<tokio::sync::Mutex<()>>,
     mirrors: Arc<Mirrors>,
     windows: Arc<Windows>,
     /// The writer's is never older, since both change under this lock.
@@ -73,15 +76,26 @@ struct Slots {
 impl Bundles {
     /// For a node. Makes no request.
     pub fn new(env: Env, storage: &Storage) -> Self {
-        Self::of(env, storage, false)
+        Self::of(env, storage, false, None)
     }
 
     /// For a tool that reads the bucket, whether or not its cluster runs.
     pub fn for_tool(env: Env, storage: &Storage) -> Self {
-        Self::of(env, storage, true)
+        Self::of(env, storage, true, None)
     }
 
-    fn of(env: Env, storage: &Storage, is_tool: bool) -> Self {
+    /// For tests and benchmarks on a bucket without a cluster. It reads as a tool does, and its first claim seals all
+    /// other writers, as does the first after it has been sealed itself. Its commits are not paced.
+    pub fn standalone(env: Env, storage: &Storage) -> Self {
+        Self::of(env, storage, true, Some(Default::default()))
+    }
+
+    fn of(
+        env: Env,
+        storage: &Storage,
+        is_tool: bool,
+        taking_over: Option<tokio::sync::Mutex<()>>,
+    ) -> Self {
         let storage = storage.with_limiter();
         let mirrors = Arc::new(Mirrors::new(env.clone(), storage.clone(), !is_tool));
         let windows = Arc::new(Windows::new(env.clone(), storage.clone()));
@@ -91,6 +105,7 @@ impl Bundles {
             env,
             storage,
             is_tool,
+            taking_over,
             mirrors,
             windows,
             roster: Mutex::default(),
@@ -162,7 +177,30 @@ impl Bundles {
         &self,
         partition: &PartitionId,
     ) -> Result<(Claim, Option<Arc<Entry>>), Error> {
+        if let Some(lock) = &self.0.taking_over {
+            let _only_one = lock.lock().await;
+            Box::pin(self.take_over_unless_writing()).await?;
+        }
         self.writer()?.claim(partition).await
+    }
+
+    /// For tests: makes `manifest` the partition's last, with no pieces.
+    pub async fn plant(&self, partition: &PartitionId, manifest: Bytes) -> Result<(), Error> {
+        let (claim, _) = self.claim(partition).await?;
+        let commit = claim.commit(manifest, BTreeSet::new(), BTreeMap::new())?;
+        self.allow_objects(partition).await?;
+        commit.confirmed().await
+    }
+
+    async fn take_over_unless_writing(&self) -> Result<(), Error> {
+        let Shared { env, storage, .. } = &*self.0;
+        if self.is_stopped() || is_sealed(storage, self.writer()?.author).await? {
+            let (author, roster) = take_over(env, storage).await?;
+            self.follow(roster);
+            self.start(author);
+            self.writer()?.hurry_for_good();
+        }
+        Ok(())
     }
 
     /// Keeps a small file of `task` in the next bundle, unless that has enough of them. It lasts as long as the handle,
@@ -185,6 +223,13 @@ impl Bundles {
         let number = writer.ledger.lock().allow_objects(partition)?;
         writer.wanted.notify_one();
         writer.until_confirmed(number).await
+    }
+
+    /// Reads both copies of the bundles in which this member has the partition. A damaged one is replaced in seconds.
+    pub async fn scrub(&self, partition: &PartitionId) -> Result<(), Error> {
+        let writer = self.writer()?;
+        let entry = writer.ledger.lock().entry(partition).flatten().unwrap_or_default();
+        writer.scrubber().read_those_of(&entry).await
     }
 
     /// The partition's last commit, as of some moment during this call.
@@ -238,19 +283,20 @@ impl Bundles {
         self.0.windows.get(path, range).await
     }
 
-    /// Every partition that has had a commit, of these `slots` or of all.
+    /// Shows `visit` every partition that has had a commit, of these `slots` or of all. It may see some twice.
     pub async fn partitions(
         &self,
         slots: Option<&BTreeSet<u32>>,
-    ) -> Result<Vec<PartitionId>, Error> {
+        visit: impl Fn(&PartitionId),
+    ) -> Result<(), Error> {
         let among = |count: usize| {
             Vec::from_iter((0..count as u32).filter(|it| slots.is_none_or(|all| all.contains(it))))
         };
-        let names = |entries: BTreeMap<u32, Arc<Entries>>| {
-            Vec::from_iter(entries.values().flat_map(|it| it.keys().cloned()))
+        let visit_all = |entries: BTreeMap<u32, Arc<Entries>>| {
+            entries.values().flat_map(|it| it.keys()).for_each(&visit);
         };
         if self.0.is_tool {
-            return Ok(names(self.read_as_tool(among).await?.entries));
+            return self.read_as_tool(among).await.map(|slots| visit_all(slots.entries));
         }
         let read = async || {
             let (roster, me) = (self.roster()?, self.writer().ok().map(|writer| writer.author));
@@ -260,15 +306,12 @@ impl Bundles {
             };
             let (own, mut others): (Vec<_>, Vec<_>) =
                 among(roster.slots.len()).into_iter().partition(is_own);
-            let list = |ledger: &Ledger| {
-                Vec::from_iter(own.iter().flat_map(|&it| ledger.partitions(it)).cloned())
-            };
-            let mut found = self.read_own(&own, list).await?.unwrap_or_else(|| {
+            let list =
+                |ledger: &Ledger| own.iter().flat_map(|&it| ledger.partitions(it)).for_each(&visit);
+            if self.read_own(&own, list).await?.is_none() {
                 others.extend(&own);
-                Vec::new()
-            });
-            found.extend(names(self.read_slots(&roster, &others).await?));
-            Ok(found)
+            }
+            self.read_slots(&roster, &others).await.map(visit_all)
         };
         self.patiently(read).await
     }

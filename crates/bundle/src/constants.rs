@@ -74,3 +74,16 @@ pub(crate) const COPIED_BYTES: u64 = 4 << 20;
 pub(crate) const COPIES_AT_ONCE: usize = 1024;
 /// A piece that could not be read is tried again after this long.
 pub(crate) const COPY_RETRY: Duration = Duration::from_secs(20);
+
+// Damage.
+
+/// A member lists its bundles this often, for a copy that is missing or has another size.
+pub(crate) const SCRUB_LISTING_INTERVAL: Duration = Duration::from_secs(600);
+/// It reads both copies of each this long after it has written or last read them.
+pub(crate) const SCRUB_READ_INTERVAL: Duration = Duration::from_secs(24 * 3600);
+/// In ranges of this size.
+pub(crate) const SCRUB_READ_BYTES: u64 = 1 << 20;
+/// The partitions of one `verify` share bundles. None is read for them twice in this time.
+pub(crate) const SCRUB_SHARED_FOR: Duration = Duration::from_secs(10);
+/// The base that an operator gives a sealed member is so far above its head that no late PUT has its number.
+pub(crate) const LAST_BASE_GAP: u64 = 1000;

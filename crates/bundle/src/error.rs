@@ -22,3 +22,13 @@ impl From<tidemark_storage::Error> for Error {
         Self::Unavailable(error.to_string())
     }
 }
+
+impl Error {
+    /// What an operator can do about it, to end a line of the log with.
+    pub fn advice(&self) -> &'static str {
+        match self {
+            Self::Corrupt { .. } => "; put a copy of that back, or run `tidemark give-up-bundle`",
+            _ => "",
+        }
+    }
+}

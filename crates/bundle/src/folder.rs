@@ -61,6 +61,12 @@ impl<'a> Folder<'a> {
         self.sizes.get(&number).is_some_and(|sizes| !sizes.contains(&None))
     }
 
+    /// One of the bundle that is missing, or has another size.
+    pub fn copy_without_size(&self, number: u64, size_bytes: u64) -> Option<usize> {
+        let sizes = self.sizes.get(&number).copied().unwrap_or_default();
+        sizes.iter().position(|&it| it != Some(size_bytes))
+    }
+
     /// `NoPointer`: the highest that can be read. One with a single copy, which is corrupt, was never confirmed.
     /// If it `mends`, the head has both copies afterwards.
     pub async fn head(&self, mends: bool) -> Result<Option<Head>, Error> {
@@ -76,7 +82,7 @@ impl<'a> Folder<'a> {
             };
             // `Mend`: whoever builds on it may need its pieces for a long time.
             if mends {
-                self.storage.put(&id.path(self.storage, lacking), whole).await?;
+                self.storage.put_ahead(&id.path(self.storage, lacking), whole).await?;
             }
             return Ok(Some(Head { number, index }));
         }
@@ -84,6 +90,10 @@ impl<'a> Folder<'a> {
     }
 
     pub async fn index(&self, number: u64) -> Result<Index, Error> {
+        // Only its name counts, so no damage to it matters.
+        if number == 0 {
+            return Ok(Index::default());
+        }
         let (id, mut problem) = (self.id(number), MISSING);
         let sizes = self.sizes.get(&number).copied().unwrap_or_default();
         for (copy, size_bytes) in (0..2).filter_map(|copy| Some((copy, sizes[copy]?))) {

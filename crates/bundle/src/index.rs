@@ -94,7 +94,7 @@ impl StoredPiece {
 
 impl Index {
     /// The whole bundle `id`, which starts with the bytes of its `pieces`.
-    pub(crate) fn encode(&self, id: BundleId, pieces: &[Bytes]) -> Bytes {
+    pub fn encode(&self, id: BundleId, pieces: &[Bytes]) -> Bytes {
         let stored_piece = |(file, piece): &(FileId, Arc<Piece>)| {
             let at = piece.lock();
             StoredPiece::new(

@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use tidemark_env::Instant;
 use tidemark_protocol::{Name, PartitionId, TaskId};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::constants::{
     BASE_AGE, CHAIN_GROWTH, COPIED_BYTES, IDLE_BASE_AGE, LONGEST_STAGING, STAGED_BYTES,
@@ -16,7 +17,7 @@ use crate::error::Error;
 use crate::index::Index;
 use crate::names::{Author, BundleId};
 use crate::piece::{Piece, Place};
-use crate::retention::Retention;
+use crate::retention::{Retention, Written};
 use crate::roster::{Roster, slot_of};
 
 pub(crate) struct Ledger {
@@ -29,6 +30,8 @@ pub(crate) struct Ledger {
     changed: BTreeSet<(u32, PartitionId)>,
     /// Somebody waits for the next bundle.
     is_awaited: bool,
+    /// The next is to be a base, so that one since the last can go.
+    pub wants_base: bool,
     staged: Staged,
     /// The number of the last bundle that has begun, and of the last that is confirmed.
     begun: u64,
@@ -112,6 +115,21 @@ pub struct Report {
     pub at_home: Vec<u32>,
 }
 
+impl Upload {
+    /// What is to be remembered of it, given all its `bytes`.
+    pub fn written(&self, bytes: &[u8]) -> Written {
+        let has_piece_here =
+            |it: &Entry| it.pieces.iter().any(|it| it.1.lock().next_place.is_some());
+        Written {
+            size_bytes: bytes.len() as u64,
+            checksum: xxh3_64(bytes),
+            piece_bytes: self.piece_bytes.iter().map(|it| it.len() as u64).sum(),
+            is_base: self.index.base == self.id.number,
+            has_bare_manifest: !self.index.entries.iter().all(|(_, _, it)| has_piece_here(it)),
+        }
+    }
+}
+
 impl Ledger {
     /// Its bundle 0 is stored.
     pub fn new(author: Author, now: Instant) -> Self {
@@ -122,6 +140,7 @@ impl Ledger {
             refused: BTreeMap::new(),
             changed: BTreeSet::new(),
             is_awaited: false,
+            wants_base: false,
             staged: Staged::default(),
             begun: 0,
             confirmed: 0,
@@ -143,7 +162,11 @@ impl Ledger {
             // `Lend`.
             own.is_none() && !lent.is_some_and(|source| source.has(slot))
         });
-        self.retention.unpin(&dropped.map(|(slot, _)| slot).collect());
+        let dropped = BTreeMap::from_iter(dropped);
+        if dropped.values().any(|held| !held.records.is_empty()) {
+            self.retention.note_stale_manifests(self.base.0);
+        }
+        self.retention.unpin(&dropped.into_keys().collect());
         self.refused.clear();
         self.roster = roster;
     }
@@ -363,13 +386,21 @@ impl Ledger {
 
     /// When the next bundle should begin, if there is a reason for one.
     pub fn due(&self, now: Instant) -> Option<Instant> {
-        let base = (self.base.0 < self.confirmed).then(|| self.base_due());
+        let base = self.has_chain().then(|| self.base_due());
         let pieces = self.staged.since.map(|since| since + LONGEST_STAGING);
-        [self.is_awaited.then_some(now), pieces, base].into_iter().flatten().min()
+        [(self.is_awaited || self.wants_base).then_some(now), pieces, base]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    /// Whether a bundle since the base has a manifest. One that only claims unused slots is not worth another.
+    fn has_chain(&self) -> bool {
+        self.base.0 < self.confirmed && self.chain_bytes.1 > 0
     }
 
     fn base_due(&self) -> Instant {
-        let idle = (self.base.0 < self.confirmed).then(|| self.last_began + IDLE_BASE_AGE);
+        let idle = self.has_chain().then(|| self.last_began + IDLE_BASE_AGE);
         idle.into_iter().fold(self.base.1 + BASE_AGE, Ord::min)
     }
 
@@ -386,6 +417,7 @@ impl Ledger {
         let (base_bytes, since_bytes) = self.chain_bytes;
         self.chain_bytes.1 = since_bytes + manifest_bytes(&entries);
         let is_base = self.chain_bytes.1 >= CHAIN_GROWTH * base_bytes || now >= self.base_due();
+        let is_base = is_base | std::mem::take(&mut self.wants_base);
         self.last_began = now;
         if is_base {
             entries = self.all_entries();
@@ -418,13 +450,10 @@ impl Ledger {
             .collect()
     }
 
-    /// Both copies of `upload` are stored, with this size, and then there was no seal.
-    pub fn confirm(&mut self, upload: Upload, size_bytes: u64) {
-        let Upload { id: BundleId { number, .. }, index, pieces, piece_bytes, began } = upload;
-        let (is_base, piece_bytes) =
-            (index.base == number, piece_bytes.iter().map(|it| it.len() as u64).sum());
-        let spare_bytes = if is_base { size_bytes - piece_bytes } else { 0 };
-        self.retention.add(number, piece_bytes, spare_bytes);
+    /// Both copies of `upload` are stored, as `written`, and then there was no seal.
+    pub fn confirm(&mut self, upload: Upload, written: Written) {
+        let Upload { id: BundleId { number, .. }, index, pieces, began, .. } = upload;
+        self.retention.add(number, written, began);
         for piece in &pieces {
             let mut at = piece.lock();
             (at.place, at.bytes) = (at.next_place.take(), None);
@@ -444,7 +473,7 @@ impl Ledger {
             held.borrows = places.any(|place| place.bundle.author != self.author);
         }
         self.confirmed = number;
-        if is_base {
+        if written.is_base {
             self.base = (number, began);
         }
     }

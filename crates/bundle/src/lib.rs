@@ -13,7 +13,9 @@
 //! - `mirror`, `windows`: what has been read of other members' bundles.
 //! - `retention`, `ledger`: the writer's decisions, without I/O.
 //! - `migration`: the slots whose manifests are still those of an earlier format.
+//! - `scrub`, `loss`: finding a damaged copy, and going on once both are.
 //! - `writer`: the loops that commit, take slots over, copy pieces and delete.
+//! - `standalone`: how tests and benchmarks do without a planner.
 //! - `bundles`: a node's handle.
 //!
 //! A name such as `Twin` in a comment is a rule of the model in `lab/bundles`. See journal/bundles.md.
@@ -25,6 +27,7 @@ mod error;
 mod folder;
 mod index;
 mod ledger;
+mod loss;
 mod migration;
 mod mirror;
 mod names;
@@ -32,7 +35,9 @@ mod piece;
 mod retention;
 mod retry;
 mod roster;
+mod scrub;
 mod seal;
+mod standalone;
 mod windows;
 mod writer;
 
@@ -42,6 +47,7 @@ pub use crate::error::Error;
 pub use crate::folder::{Head, authors, head_of, paths_of, register};
 pub use crate::index::{Index, StoredPiece};
 pub use crate::ledger::Report;
+pub use crate::loss::{Assessment, Loss, assess};
 pub use crate::migration::OldManifests;
 pub use crate::names::{Author, BundleId, FOLDERS, SEALS};
 pub use crate::piece::{Piece, Place};

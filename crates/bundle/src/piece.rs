@@ -55,6 +55,10 @@ pub(crate) struct Whereabouts {
     pub next_place: Option<Place>,
     /// Of its partition, if this member keeps it.
     pub slot: u32,
+    /// A read has found one copy corrupt or missing, and the scrub has yet to hear of that.
+    pub has_bad_copy: bool,
+    /// Where the last read has found neither sound.
+    lost_at: Option<Place>,
 }
 
 impl Piece {
@@ -76,6 +80,12 @@ impl Piece {
         self.lock().place
     }
 
+    /// Whether the last read has found no sound copy.
+    pub fn is_lost(&self) -> bool {
+        let at = self.lock();
+        at.bytes.is_none() && at.lost_at == at.place
+    }
+
     /// All its bytes, from the first copy in which `get` finds them sound. `None` if neither has them.
     pub async fn read<F: Future<Output = Result<Bytes, StorageError>>>(
         &self,
@@ -89,10 +99,16 @@ impl Piece {
         let mut outcome = Ok(None);
         for copy in 0..2 {
             match get(place.bundle.path(storage, copy), place.range()).await {
-                Ok(bytes) if xxh3_64(&bytes) as u32 == place.checksum => return Ok(Some(bytes)),
-                Ok(_) | Err(StorageError::NotFound) => {}
+                Ok(bytes) if xxh3_64(&bytes) as u32 == place.checksum => {
+                    self.lock().lost_at = None;
+                    return Ok(Some(bytes));
+                }
+                Ok(_) | Err(StorageError::NotFound) => self.lock().has_bad_copy = true,
                 Err(error) => outcome = Err(error.into()),
             }
+        }
+        if outcome.is_ok() {
+            self.lock().lost_at = Some(place);
         }
         outcome
     }

@@ -1,10 +1,11 @@
-//! One member's loops: it commits bundles, takes slots over, copies pieces, and deletes what it no longer needs.
+//! One member's loops: it commits bundles, takes slots over, copies pieces, scrubs, and deletes what it no longer needs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join, join_all, join3};
+use futures::future::{join, join_all, join4};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidemark_env::{Backoff, Env, Instant};
@@ -27,6 +28,7 @@ use crate::names::{Author, BundleId};
 use crate::piece::Piece;
 use crate::retry::hedged;
 use crate::roster::Roster;
+use crate::scrub::Scrubber;
 use crate::seal::is_sealed;
 use crate::windows::Windows;
 
@@ -38,7 +40,8 @@ pub(crate) struct Writer {
     storage: Storage,
     pub author: Author,
     pub ledger: Mutex<Ledger>,
-    hurried_until: Mutex<Instant>,
+    /// `None` if its bundles are not paced at all.
+    hurried_until: Mutex<Option<Instant>>,
     /// The next bundle may be due sooner.
     pub wanted: Notify,
     /// There may be a slot to load.
@@ -98,20 +101,26 @@ impl Commit<'_> {
 impl Writer {
     pub fn new(env: Env, storage: Storage, author: Author) -> Self {
         let ledger = Ledger::new(author, env.now()).into();
-        let (hurried_until, wanted, assigned, loaded, progress) = Default::default();
+        let hurried_until = Some(env.now()).into();
+        let (wanted, assigned, loaded, progress) = Default::default();
         Self { env, storage, author, ledger, hurried_until, wanted, assigned, loaded, progress }
     }
 
     /// Ends once it finds its seal.
     pub async fn run(&self, mirrors: &Mirrors, windows: &Windows, old: Old<'_>) {
-        let wasteful = Mutex::default();
+        let (wasteful, scrubber) = (Mutex::default(), self.scrubber());
         tokio::select! {
             biased;
             () = self.commit_loop() => tracing::warn!(member = %self.author, "this member has been sealed"),
-            _ = join3(self.load_loop(mirrors, old), self.copy_loop(windows, &wasteful), self.tidy_loop(&wasteful)) => {}
+            _ = join4(self.load_loop(mirrors, old), self.copy_loop(windows, &wasteful), self.tidy_loop(&wasteful), scrubber.run()) => {}
         }
         // `KeepInDoubt`: a successor may have taken its last bundle over, so it deletes nothing.
         self.stop();
+    }
+
+    pub fn scrubber(&self) -> Scrubber<'_> {
+        let Self { env, storage, author, ledger, .. } = self;
+        Scrubber { env, storage, author: *author, ledger }
     }
 
     pub fn follow(&self, roster: Arc<Roster>) {
@@ -121,7 +130,12 @@ impl Writer {
     }
 
     pub fn hurry(&self) {
-        *self.hurried_until.lock() = self.env.now() + HURRIED_INTERVAL.1;
+        let until = self.env.now() + HURRIED_INTERVAL.1;
+        self.hurried_until.lock().iter_mut().for_each(|it| *it = until);
+    }
+
+    pub fn hurry_for_good(&self) {
+        *self.hurried_until.lock() = None;
     }
 
     pub fn stop(&self) {
@@ -179,8 +193,11 @@ impl Writer {
                     _ = env.timeout(wait, self.wanted.notified()).await
                 }
                 Some(_) => {
-                    let is_hurried = env.now() < *self.hurried_until.lock();
-                    let cost = if is_hurried { HURRIED_INTERVAL.0 } else { COMMIT_INTERVAL };
+                    let cost = match *self.hurried_until.lock() {
+                        Some(until) if env.now() < until => HURRIED_INTERVAL.0,
+                        Some(_) => COMMIT_INTERVAL,
+                        None => Duration::ZERO,
+                    };
                     let wait = pace.wait_for(env.now(), cost, COMMIT_INTERVAL * COMMIT_BURST);
                     env.sleep(wait.max(GATHERING)).await;
                     pace.take(env.now(), cost);
@@ -200,7 +217,7 @@ impl Writer {
         let paths = [0, 1].map(|copy| upload.id.path(storage, copy));
         let put = |copy: usize| {
             let path = &paths[copy];
-            hedged(env, bytes.len(), move || storage.put(path, bytes.clone()))
+            hedged(env, bytes.len(), move || storage.put_ahead(path, bytes.clone()))
         };
         let look_for_seal = || hedged(env, 0, || is_sealed(storage, self.author));
         // `Twin`, and then `Seal` and `LookLast`.
@@ -208,7 +225,8 @@ impl Writer {
         if look_for_seal().await {
             return false;
         }
-        self.ledger.lock().confirm(upload, bytes.len() as u64);
+        let written = upload.written(bytes);
+        self.ledger.lock().confirm(upload, written);
         self.progress.notify_waiters();
         true
     }
@@ -264,7 +282,7 @@ impl Writer {
                 Ok(entries) => ledger.load(slot, term, entries.as_deref()),
                 Err(error @ Error::Corrupt { .. }) => {
                     if ledger.refused.is_empty() {
-                        tracing::error!(slot, %error, "cannot take a slot over");
+                        tracing::error!(slot, %error, "cannot take a slot over{}", error.advice());
                     }
                     ledger.refused.insert(slot, error);
                 }
@@ -346,6 +364,10 @@ impl Writer {
             let (now, base) = (self.env.now(), self.ledger.lock().base.0);
             let verdict = self.ledger.lock().retention.judge(base, now);
             *wasteful.lock() = verdict.wasteful;
+            if verdict.wants_base {
+                self.ledger.lock().wants_base = true;
+                self.wanted.notify_one();
+            }
             if !verdict.dead.is_empty() && self.delete(&verdict.dead).await.is_ok() {
                 uncovered
                     .iter_mut()

@@ -50,18 +50,10 @@ fn the_promises_hold_for_the_members_of_a_family() {
 }
 
 #[test]
-fn the_promises_hold_under_faults_with_bundles() {
-    let dir = tempfile::tempdir().unwrap();
-    let report = chaos(dir.path(), &["--seconds", "30", "--seed", "6", "--bundles"]);
-    assert!(faults(&report) > 0, "{report}");
-}
-
-#[test]
-fn the_promises_hold_with_bundles_when_nodes_die_wake_and_start_anew() {
+fn the_promises_hold_when_nodes_die_wake_and_start_anew() {
     let dir = tempfile::tempdir().unwrap();
     let kinds = "planner_kill,node_stop,cluster_recreated,node_drain_and_join";
-    let report =
-        chaos(dir.path(), &["--seconds", "20", "--seed", "7", "--bundles", "--faults", kinds]);
+    let report = chaos(dir.path(), &["--seconds", "20", "--seed", "7", "--faults", kinds]);
     assert!(faults(&report) > 0, "{report}");
 }
 
@@ -106,8 +98,8 @@ fn the_promises_hold_when_the_cluster_is_recreated() {
 }
 
 #[test]
-fn the_promises_hold_when_a_manifest_is_restored() {
-    only("manifest_restored");
+fn the_promises_hold_when_one_copy_of_each_bundle_is_damaged() {
+    only("bundles_damaged");
 }
 
 #[test]

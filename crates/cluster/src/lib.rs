@@ -53,5 +53,5 @@ pub use crate::bundle_switch::uses_bundles;
 pub use crate::cluster_state::ClusterId;
 pub use crate::host::{Host, NODE_CAPACITY, ProbeOutcome, Role, Room, TaskReport, Term};
 pub use crate::member::{Config, Member};
-pub use crate::placement_reset::{Loss, Stored, examine_placement};
+pub use crate::placement_reset::{Loss, Stored, examine_placement, stored_roster};
 pub use crate::upgrade::end_old_cluster;

@@ -62,8 +62,8 @@ impl Config {
             slots: DEFAULT_SLOTS,
             drain_timeout: DEFAULT_DRAIN_TIMEOUT,
             restart_timeout: Duration::ZERO,
-            bundles: false,
             may_upgrade: false,
+            bundles: true,
         }
     }
 }

@@ -5,6 +5,7 @@
 //! lease out as for any death, and so take over only once every former primary has stopped.
 
 use futures::future::try_join_all;
+use tidemark_bundle::Roster;
 use tidemark_bundle::Source;
 use tidemark_env::Env;
 use tidemark_protocol::Format;
@@ -60,6 +61,13 @@ pub async fn examine_placement(storage: &Storage) -> Result<Stored, Error> {
         Err(UNKNOWN_FORMAT) => Stored::Unknown,
         Err(corruption) => Stored::Lost(Loss { problem: corruption.0, tag: Some(object.tag) }),
     })
+}
+
+/// What the stored placement says of bundles. Nothing, if that is corrupt or missing.
+pub async fn stored_roster(storage: &Storage) -> Result<Roster, Error> {
+    let stored = if_found(storage.get(placement::PATH).await)?;
+    let placement = stored.and_then(|object| Placement::read(&object.bytes).ok());
+    Ok(placement.map(|it| it.roster()).unwrap_or_default())
 }
 
 impl Loss {

@@ -97,8 +97,9 @@ impl Shared {
             authors.extend(floors.keys());
             try_join_all(authors.into_iter().map(seal_and_read)).await
         };
-        let heads =
-            heads.await.inspect_err(|error| tracing::error!(%error, "cannot found the cluster"));
+        let heads = heads.await.inspect_err(
+            |error| tracing::error!(%error, "cannot found the cluster{}", error.advice()),
+        );
         let heads = BTreeMap::from_iter(heads.ok()?.into_iter().flatten());
         let is_migrated = planned.is_migrated
             || retry_until_available(env, lease, || has_old_partitions(&self.storage)).await;

@@ -37,9 +37,6 @@ impl Node {
         probed.probe().await?;
         end_old_cluster(&env, &probed, &config.cluster).await?;
         let uses_bundles = uses_bundles(&probed, config.cluster.bundles).await?;
-        if config.cluster.bundles && !uses_bundles {
-            return Err(ProbeError::NoBundles);
-        }
         if uses_bundles {
             probed.probe_reads().await?;
         }

@@ -132,7 +132,7 @@ impl Verifier {
         for path in primary.writer.corrupt_files() {
             primary.writer.check_file(&path).await.map_err(refusal)?;
         }
-        primary.writer.mend_spare().await.map_err(refusal)?;
+        primary.writer.scrub().await.map_err(refusal)?;
         self.corruption.forget(&replica.id);
         replica.tree.verify_cache().await.map_err(refusal)?;
         Ok(wire::Verified { files: checked.files, bytes: checked.bytes })

@@ -1,5 +1,6 @@
 //! One node, spoken to in the wire's own words, in virtual time.
 
+mod bucket;
 mod reads;
 mod shortage;
 mod writes;
@@ -32,7 +33,7 @@ impl Network for NoNetwork {
     }
 }
 
-/// Takes a second to write a manifest.
+/// Takes a second to write a bundle.
 struct SlowManifests(Env, Cloud);
 
 #[async_trait::async_trait]
@@ -46,7 +47,7 @@ impl Bucket for SlowManifests {
     }
 
     async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
-        self.0.sleep(Duration::from_secs(path.starts_with("manifests").into())).await;
+        self.0.sleep(Duration::from_secs(path.starts_with("bundles").into())).await;
         self.1.put(path, bytes, condition).await
     }
 
@@ -101,6 +102,12 @@ fn reason<T>(result: Result<T, Refusal>) -> Option<Reason> {
     result.err().map(|refusal| refusal.reason())
 }
 
+fn small_config(flush_bytes: u64) -> Config {
+    let mut config = Config::new("node".into());
+    (config.tree.memory_bytes, config.flush_bytes) = (32 << 20, flush_bytes);
+    config
+}
+
 impl Rig {
     async fn new() -> Self {
         let env = Env::seeded(1);
@@ -112,17 +119,9 @@ impl Rig {
     }
 
     async fn start_with_disk(env: Env, storage: Storage, disk: Option<Arc<dyn FileCache>>) -> Self {
-        Self::start_with(env, storage, disk, 4 << 20).await
-    }
-
-    async fn start_with(
-        env: Env,
-        storage: Storage,
-        disk: Option<Arc<dyn FileCache>>,
-        flush_bytes: u64,
-    ) -> Self {
-        let mut config = Config::new("node".into());
-        (config.tree.memory_bytes, config.flush_bytes) = (32 << 20, flush_bytes);
+        let mut config = small_config(4 << 20);
+        // So that a test can list, delay and damage each file.
+        config.tree.piece_bytes = 0;
         Self::start_as(config, env, storage, disk).await
     }
 
@@ -255,9 +254,9 @@ async fn only_flush_next_is_obeyed_before_the_owner_has_heard_of_the_last_flush(
         let rig = Rig::new().await;
         rig.open(1, 0).await;
         rig.append(wire::Append { flush: true, ..segment(1, 0, 2, &["a"], 1) }).await;
-        rig.env.sleep(Duration::from_millis(1)).await;
+        rig.env.sleep(Duration::from_millis(100)).await;
         rig.append(wire::Append { flush: true, flush_next, ..segment(1, 2, 4, &["b"], 1) }).await;
-        rig.env.sleep(Duration::from_millis(1)).await;
+        rig.env.sleep(Duration::from_millis(100)).await;
         assert_eq!(rig.describe().await.unwrap().durable, if flush_next { 4 } else { 2 });
     }
 }
@@ -278,7 +277,7 @@ async fn a_replay_goes_on_while_its_flushes_wait_and_they_are_merged_in_order() 
     let env = Env::seeded(1);
     let bucket = SlowManifests(env.clone(), Cloud::in_memory(env.clone()));
     let storage = Storage::new(env.clone(), Arc::new(bucket));
-    let rig = Rig::start_with(env, storage, None, 1 << 20).await;
+    let rig = Rig::start_as(small_config(1 << 20), env, storage, None).await;
     // Each key is written five times, and its value's length tells which.
     let record = |offset: u64| (format!("{:02}", offset % 60), (200 << 10) + offset as usize);
     let replay = async |rig: &Rig, epoch, offsets: Range<u64>| {
@@ -292,7 +291,7 @@ async fn a_replay_goes_on_while_its_flushes_wait_and_they_are_merged_in_order() 
     rig.open(1, END).await;
     replay(&rig, 1, 0..250).await;
     drop(rig.node);
-    let rig = Rig::start_with(rig.env, rig.storage, None, 1 << 20).await;
+    let rig = Rig::start_as(small_config(1 << 20), rig.env, rig.storage, None).await;
     let durable = rig.open(2, END).await.durable;
     assert!((60..250).contains(&durable), "{durable}");
     replay(&rig, 2, durable..END).await;
@@ -500,9 +499,7 @@ async fn an_empty_store_gets_another_id_on_another_node() {
 async fn a_corrupt_manifest_is_named_and_a_drop_replaces_it_without_reusing_an_epoch() {
     let rig = Rig::new().await;
     let old = rig.open(1, 0).await;
-    rig.storage.put("spares/job/store/0", "rubbish".into()).await.unwrap();
-    rig.storage.put("manifests/job/store/0", "rubbish".into()).await.unwrap();
-    let rig = rig.crash().await;
+    let rig = rig.crash_and_plant(b"rubbish").await;
     let refusal = rig.read_at(0).await.unwrap_err();
     assert!(
         refusal.reason() == Reason::Corrupt && refusal.message.contains("manifests/job/store/0")

@@ -44,17 +44,18 @@ pub struct Forest {
 }
 
 impl Forest {
-    /// Makes no request.
+    /// For tests and benchmarks, on a bucket [without a cluster](Bundles::standalone). Makes no request.
     pub fn new(
         env: Env,
         storage: Storage,
         disk: Option<Arc<dyn FileCache>>,
         config: Config,
     ) -> Self {
-        Self::with_bundles(env, storage, disk, config, None)
+        let bundles = Bundles::standalone(env.clone(), &storage);
+        Self::with_bundles(env, storage, disk, config, Some(bundles))
     }
 
-    /// As [`Forest::new`], for a bucket that may have `bundles`.
+    /// For a node or a tool, on a bucket that may have `bundles`. Makes no request.
     pub fn with_bundles(
         env: Env,
         storage: Storage,

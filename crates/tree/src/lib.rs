@@ -51,6 +51,7 @@ pub use crate::format::{
 };
 pub use crate::inspect::{
     FileSummary, Garbage, ListPosition, ManifestSummary, PartitionList, StoredPartition, Unsettled,
+    lost_manifest, partitions_with_objects,
 };
 pub use crate::manifest::ManifestUpdate;
 pub use crate::read::{

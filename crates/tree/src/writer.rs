@@ -178,6 +178,13 @@ impl Writer {
             .ok_or(Error::Superseded)
     }
 
+    /// Reads both copies of the bundles that have the partition. The node replaces a damaged one within seconds.
+    pub async fn scrub(&self) -> Result<(), Error> {
+        let io = &self.manifest.io;
+        let Some(bundles) = &io.resources.bundles else { return self.mend_spare().await };
+        Ok(bundles.scrub(&io.paths.partition).await?)
+    }
+
     /// Whether it is still looking for files that earlier primaries have left behind.
     pub fn is_scanning_for_orphans(&self) -> bool {
         self.orphans.is_busy()

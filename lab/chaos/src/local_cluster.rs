@@ -41,6 +41,8 @@ const LARGE: Sizes = Sizes {
     disks_mib: [None, Some(1024), Some(4096)],
 };
 
+/// The small files are all objects on one node, and all pieces on another.
+const PIECE_SIZES: [&str; NODES] = ["0", "8KiB", "256KiB"];
 const STANDBYS: [&str; NODES] = ["none", "hot-set", "everything"];
 
 /// The settings in which one node differs from the others.
@@ -130,7 +132,7 @@ impl LocalCluster {
                 from_peers.address
             );
             spec.node_args = args.split(' ').map(String::from).collect();
-            spec.node_args.extend(options.bundles.then(|| "--bundles".into()));
+            spec.node_args.push(format!("--piece-size={}", PIECE_SIZES[index]));
             if options.faults.iter().any(|name| name == "zone_loss") {
                 spec.node_args.push(format!("--zone=zone-{}", index % ZONES));
             }

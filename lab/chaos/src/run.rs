@@ -60,8 +60,6 @@ pub struct Options {
     pub timeout: Duration,
     /// Gives the cluster that it starts TLS and tokens.
     pub secure: bool,
-    /// The nodes that it starts commit in bundles.
-    pub bundles: bool,
     /// A cluster to use instead of starting one.
     pub remote: Option<Remote>,
 }

@@ -6,6 +6,7 @@
 mod child;
 mod cluster;
 mod cores;
+mod damage;
 mod port;
 mod process;
 mod secrets;

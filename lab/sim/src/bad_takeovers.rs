@@ -7,7 +7,9 @@ use std::time::Duration;
 use futures::future::{OptionFuture, join};
 use tidemark_bundle::FOLDERS;
 
-use crate::bundle_faults::{lose_a_seal, replace_cluster_under_zombies};
+use crate::bundle_faults::{
+    lose_a_head, lose_a_seal, replace_cluster_under_zombies, seal_a_live_member,
+};
 use crate::constants::MAX_NODES;
 use crate::failpoints::Failpoint;
 use crate::faults::{a_while, armed, crash};
@@ -18,10 +20,13 @@ use crate::world::World;
 pub(crate) async fn run(world: Arc<World>, _active: Arc<()>) {
     while world.executor.now() < world.plan.active {
         world.sleep(world.rng.millis(1_000..15_000)).await;
-        match world.rng.below(6) {
+        match world.rng.below(9) {
             0 | 1 => zombie(&world).await,
             2 => unreadable_source(&world).await,
             3 | 4 => failing_puts(&world).await,
+            5 => nobody_commits(&world).await,
+            6 => seal_a_live_member(&world).await,
+            7 => lose_a_head(&world).await,
             _ => replace_cluster_under_zombies(&world).await,
         };
     }
@@ -81,5 +86,16 @@ async fn failing_puts(world: &Arc<World>) -> Option<()> {
     if is_fatal {
         crash(world, writer).await;
     }
+    Some(())
+}
+
+/// No member can write a bundle, so none loses its lease for that. One may die meanwhile, and its successors' claims
+/// then stay unconfirmed.
+async fn nobody_commits(world: &Arc<World>) -> Option<()> {
+    let barred = |node| FOLDERS.map(|folder| Outage::Barred(Host::Node(node), "PUT", folder));
+    let barred = Vec::from_iter((0..MAX_NODES).flat_map(barred));
+    let victim = world.rng.any(world.nodes.alive()).filter(|_| world.rng.one_in(2));
+    let death = OptionFuture::from(victim.map(|node| crash(world, node)));
+    join(suffer(world, &barred, world.rng.millis(25_000..40_000)), death).await;
     Some(())
 }

@@ -1,15 +1,16 @@
-//! Faults of a bucket with bundles: an object is corrupt or lost, or old copies come back.
+//! A bundle or a seal is corrupt or lost, or old copies come back.
 
 use std::sync::Arc;
 
-use tidemark_bundle::{Author, BundleId, SEALS};
+use futures::future::join;
+use tidemark_bundle::{Author, BundleId, Roster, SEALS};
 use tidemark_storage::{Object, Tag};
 
 use crate::actors::ensure_running;
 use crate::bad_takeovers::{cut_from_leases, suffer};
 use crate::constants::{LATE_REQUESTS_LAND, MAX_NODES};
 use crate::failpoints::{Failpoint, Paused};
-use crate::faults::{a_while, armed};
+use crate::faults::{Fault, a_while, armed, crash};
 use crate::machine::{Host, Process};
 use crate::new_cluster::FOLDER;
 use crate::oracle::bundles;
@@ -31,6 +32,70 @@ pub(crate) async fn lose_a_seal(world: &World) -> Option<()> {
     Some(())
 }
 
+/// A founder that has lost its race seals a member which goes on with a good lease. One copy of that seal is lost.
+pub(crate) async fn seal_a_live_member(world: &World) -> Option<()> {
+    let node = armed(world, Failpoint::WritingManifest, None).await?.process.clone();
+    let author = world.bundles.lock().author_of(&node)?;
+    let path = format!("{SEALS}/{author}/{}-0", world.rng.below(2));
+    world.note(format_args!("{path} is written"));
+    world.trace.count("live member sealed");
+    world.objects.tamper(&path, Some(Object { bytes: Default::default(), tag: Tag::default() }));
+    bundles::written(world, &node, 0, &path);
+    Some(())
+}
+
+#[derive(Default)]
+pub(crate) enum LostHead {
+    #[default]
+    None,
+    /// The next that a placement names as a sealed member's floor.
+    Armed,
+    /// Its two copies.
+    Missing(Vec<(String, Object)>),
+}
+
+/// A member dies, and for a while both copies of its head are missing. Only its lease has told of that one.
+pub(crate) async fn lose_a_head(world: &Arc<World>) -> Option<()> {
+    let loses_floors = [Fault::RecreateCluster, Fault::RestoreOldCopies];
+    let node = world.rng.any(world.nodes.alive());
+    let node = node.filter(|_| !loses_floors.iter().any(|it| world.plan.faults.contains(it)))?;
+    world.bundles.lock().lost_head = LostHead::Armed;
+    join(crash(world, node), world.sleep(world.rng.millis(10_000..30_000))).await;
+    let mut facts = world.bundles.lock();
+    let LostHead::Missing(copies) = std::mem::take(&mut facts.lost_head) else { return None };
+    for (path, whole) in copies {
+        facts.damaged.remove(&path);
+        if facts.needed_authors().iter().any(|it| Some(it.1) == Author::of_path(&path)) {
+            world.objects.tamper(&path, Some(whole));
+        }
+    }
+    Some(())
+}
+
+/// Called as `roster` lands, so before any successor lists the bundles. A lost piece would be lost for good.
+pub(crate) fn lose_a_head_if_armed(world: &World, roster: &Roster) {
+    let mut facts = world.bundles.lock();
+    if !matches!(facts.lost_head, LostHead::Armed) || !facts.damaged.is_empty() {
+        return;
+    }
+    let copies = roster.sources.iter().filter(|it| it.floor > 1).find_map(|source| {
+        let (id, head) = facts.landed.iter().rfind(|(id, _)| id.author == source.author)?;
+        let has_pieces = facts.bundles_with_pieces().contains_key(id);
+        let copy = |it: &Option<String>| Some((it.clone()?, world.objects.stored(it.as_ref()?)?));
+        let copies = head.paths.iter().map(copy).collect::<Option<Vec<_>>>();
+        copies.filter(|_| id.number == source.floor && !has_pieces && !facts.can_commit(id.author))
+    });
+    let Some(copies) = copies else { return };
+    for (path, _) in &copies {
+        world.note(format_args!("{path} is removed"));
+        world.objects.tamper(path, None);
+        facts.were_unreadable.insert(path.clone());
+        facts.damaged.insert(path.clone());
+    }
+    world.trace.count("both copies of a head missing");
+    facts.lost_head = LostHead::Missing(copies);
+}
+
 async fn put_back_later(world: &World, damaged: Vec<(String, Object)>) {
     bundles::check_successor(world);
     world.sleep(a_while(&world.rng)).await;
@@ -45,7 +110,7 @@ async fn put_back_later(world: &World, damaged: Vec<(String, Object)>) {
 
 /// The same for one copy, which nobody puts back.
 pub(crate) fn damage_for_good(world: &World) {
-    if world.plan.has_bundles() && damage_one_copy(world, false).is_some() {
+    if damage_one_copy(world, false).is_some() {
         world.trace.count("bundle damaged through a restart");
     }
 }

@@ -34,9 +34,7 @@ pub const FIRST_HALF_WORKING_SEED: u64 = 9_000_000_000_000;
 /// From this one on, each such fault slows a node's storage by just so much, and for so long, that it is
 /// found slow. Few of the seeds before it reach that.
 pub const FIRST_SLOW_STORAGE_SEED: u64 = 9_500_000_000_000;
-/// From this one on, all those kinds of seed come again, in a cluster that commits in bundles.
-pub const FIRST_BUNDLE_SEED: u64 = 10_000_000_000_000;
-/// In such a cluster no file is a piece, or some are, or nearly all.
+/// No file is a piece, or some are, or nearly all.
 pub(crate) const PIECE_BYTES: [usize; 4] = [0, 400, 2 << 10, 256 << 10];
 /// The machines that nodes may run on.
 pub(crate) const MAX_NODES: usize = 4;

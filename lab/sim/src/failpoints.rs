@@ -18,7 +18,7 @@ pub(crate) enum Failpoint {
     Compacting,
     /// A compaction has committed a part of its output, and its node has not had the reply yet.
     Staged,
-    /// A node is about to write a manifest by compare-and-swap.
+    /// A node is about to write a bundle.
     WritingManifest,
     /// A node is about to read a seal, mostly since it has stored a bundle.
     LookingForSeal,

@@ -11,7 +11,6 @@ use crate::bundle_faults;
 use crate::constants::{FAILPOINT_TIMEOUT, MAX_NODES, ZONES};
 use crate::failpoints::{Failpoint, Paused};
 use crate::machine::{Disk, Host, Outage, Process};
-use crate::manifest_restore::restore_manifest;
 use crate::new_cluster::{copy_bucket, recreate_cluster};
 use crate::oracle::manifests;
 use crate::plan::Partition;
@@ -48,7 +47,7 @@ pub(crate) enum Fault {
     StalePrimary,
     CopyBucket,
     RecreateCluster,
-    RestoreManifest,
+    RestoreOldCopies,
     Restart,
     LoseZone,
 }
@@ -83,7 +82,7 @@ const FAULTS: [(Fault, &str); 30] = [
     (StalePrimary, "fault: stale primary woke"),
     (CopyBucket, "fault: bucket copied"),
     (RecreateCluster, "fault: cluster recreated"),
-    (RestoreManifest, "fault: manifest restored"),
+    (RestoreOldCopies, "fault: old copies restored"),
     (Restart, "fault: node restarted in place"),
     (LoseZone, "fault: zone lost"),
 ];
@@ -129,7 +128,7 @@ pub(crate) async fn run_nemesis(world: &Arc<World>) {
     if [KillNode, StalePrimary].iter().any(|fault| world.plan.faults.contains(fault)) {
         world.simulator.detach(cut_compactions_short(world.clone(), world.active.add_one()));
     }
-    if world.plan.has_bundles() && world.rng.one_in(2) {
+    if world.rng.one_in(2) {
         world.simulator.detach(crate::bad_takeovers::run(world.clone(), world.active.add_one()));
     }
     while world.executor.now() < world.plan.active {
@@ -216,7 +215,7 @@ async fn inject(world: &Arc<World>, fault: Fault) -> Option<()> {
         CopyBucket => copy_bucket(world, partition).await,
         RecreateCluster => recreate_cluster(world).await?,
 
-        RestoreManifest => restore_manifest(world, partition).await?,
+        RestoreOldCopies => bundle_faults::restore_old_copies(world).await?,
     }
     Some(())
 }
@@ -323,11 +322,8 @@ async fn forget(world: &World, partition: Partition, fault: Fault) -> Option<()>
     }
     let (end, mut forgotten) = (world.executor.now() + a_while(&world.rng), Offset::ZERO);
     while world.executor.now() < end {
-        let (durable, may_forget) = {
-            let facts = world.facts.of(partition);
-            (facts.reported(), facts.log_may_forget())
-        };
-        if may_forget && std::mem::replace(&mut forgotten, durable) < durable {
+        let durable = world.facts.of(partition).durable();
+        if std::mem::replace(&mut forgotten, durable) < durable {
             world.note(format_args!("{fault:?} of {} below {durable}", partition.id()));
             let log = &mut world.log.task(partition.task).stores[partition.store];
             if fault == TrimLog { log.trim(durable) } else { log.compact(durable) }
@@ -353,31 +349,20 @@ pub(crate) async fn rebuild(world: &Arc<World>, partition: Partition) {
 /// Corrupts or removes a live object. Later it is restored as from a backup, unless a rebuild has
 /// made that needless.
 async fn corrupt(world: &Arc<World>, partition: Partition) -> Option<()> {
-    if world.plan.has_bundles() && !world.rng.one_in(3) {
+    if world.rng.one_in(2) {
         return bundle_faults::damage(world).await;
     }
-    let path = manifests::any_live_object(world, partition)?;
+    let path = manifests::any_live_file(world, partition)?;
     if world.facts.of(partition).corrupt.contains(&path) {
         return None;
     }
-    // A drop can keep nothing of a store without a manifest.
-    if world.plan.trims_replays && path.starts_with("manifests/") && !may_give_up(world, partition)
-    {
-        return None;
-    }
     let whole = world.objects.stored(&path)?;
-    let is_removed = world.rng.one_in(3) && !manifests::is_last_object(world, partition, &path);
+    let is_removed = world.rng.one_in(3);
     let mut corrupt = (!is_removed).then(|| whole.clone());
     corrupt.iter_mut().for_each(|object| object.bytes = world.rng.corrupt(&object.bytes));
     world.note(format_args!("{path} is {}", if corrupt.is_some() { "corrupt" } else { "removed" }));
     world.facts.of(partition).corrupt.push(path.clone());
     world.objects.tamper(&path, corrupt.clone());
-    if path.starts_with("manifests/") && world.rng.one_in(2) {
-        let spare = format!("spares/{}", partition.id());
-        world.note(format_args!("{spare} is removed"));
-        world.objects.tamper(&spare, None);
-        world.facts.of(partition).corrupt.push(spare);
-    }
     world.sleep(a_while(&world.rng)).await;
     if world.plan.faults.contains(&DropStore) && world.rng.one_in(2) {
         rebuild(world, partition).await;
@@ -459,43 +444,5 @@ async fn cut_compactions_short(world: Arc<World>, _active: Arc<()>) {
             true => crash(&world, primary.process.clone()).await,
             false => world.sleep(world.rng.millis(5_000..10_000)).await,
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use futures::FutureExt;
-    use futures::channel::oneshot;
-
-    use super::*;
-    use crate::trace::Trace;
-
-    /// A partition of which nothing is left looks new, and no store could tell.
-    #[test]
-    fn corruption_never_removes_the_last_object_of_a_partition() {
-        let world = &World::new(0, Trace::new(oneshot::channel().0), false);
-        let partition = Partition { task: 0, store: 0 };
-        let story = async {
-            (0..world.plan.nodes)
-                .map(Host::Node)
-                .chain([Host::Worker(0)])
-                .for_each(|it| ensure_running(world, it));
-            let has_file = || manifests::any_live_object(world, partition).is_some();
-            assert!(world.until(Duration::from_secs(600), has_file).await);
-            let live = || {
-                let mut paths = world.objects.paths();
-                paths.retain(|path| manifests::is_live(world, partition, path));
-                paths.len()
-            };
-            assert!(live() > 1);
-            for _ in 0..1000 {
-                // It is given no time to restore anything.
-                _ = corrupt(world, partition).now_or_never();
-                world.facts.of(partition).corrupt.clear();
-            }
-            assert_eq!(live(), 1);
-        };
-        assert!(world.executor.run(story).is_ok());
-        world.executor.shut_down();
     }
 }

@@ -15,7 +15,6 @@ mod failpoints;
 mod faults;
 mod half_working;
 mod machine;
-mod manifest_restore;
 mod new_cluster;
 mod oracle;
 mod plan;
@@ -27,9 +26,8 @@ mod world;
 
 pub use crate::batch::Batch;
 pub use crate::constants::{
-    FIRST_BACKUP_SEED, FIRST_BUNDLE_SEED, FIRST_FAMILY_SEED, FIRST_FILTER_SEED,
-    FIRST_HALF_WORKING_SEED, FIRST_SLOW_STORAGE_SEED, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED,
-    FIRST_TRIM_SEED,
+    FIRST_BACKUP_SEED, FIRST_FAMILY_SEED, FIRST_FILTER_SEED, FIRST_HALF_WORKING_SEED,
+    FIRST_SLOW_STORAGE_SEED, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED,
 };
 pub use crate::faults::fault_names;
 pub use crate::run::{Outcome, run, run_verbosely};

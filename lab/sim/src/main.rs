@@ -25,8 +25,7 @@ enum Command {
         /// The first of them. From 1000000000000 on, seeds have a stream job's keys and calls.
         /// From 2000000000000 on, they trim logs during replays. From 3000000000000 on, they take snapshots.
         /// From 4000000000000 on, they also make backups and clones.
-        /// From 5000000000000 on, owners load filters.
-        /// Add 10000000000000 to any of these for a cluster that commits in bundles
+        /// From 5000000000000 on, owners load filters
         #[arg(long, default_value_t = 0)]
         from: u64,
         /// How many run at once [default: one for each core]

@@ -210,10 +210,6 @@ impl Plan {
         Self { has_half_working_nodes: true, nodes, fault_gap, ..self }
     }
 
-    pub(crate) fn has_bundles(&self) -> bool {
-        self.node.cluster.bundles
-    }
-
     pub(crate) fn partitions(&self) -> impl Iterator<Item = Partition> + use<> {
         let stores = self.stores.len();
         (0..self.tasks)

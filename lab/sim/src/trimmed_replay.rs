@@ -41,7 +41,7 @@ pub(crate) fn trim(world: &World, partition: Partition) -> Option<()> {
     let (rng, facts) = (&world.rng, world.facts.of(partition));
     let saved = facts.manifest.as_ref()?.saved_offset();
     let log = &mut world.log.task(partition.task).stores[partition.store];
-    if !facts.log_may_forget() || facts.is_given_up || saved <= log.start {
+    if facts.is_given_up || saved <= log.start {
         return None;
     }
     let most = (saved.0 - log.start.0).min(rng.pick(&[2, 20, u64::MAX]));

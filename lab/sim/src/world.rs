@@ -4,15 +4,16 @@ use std::time::Duration;
 
 use crate::actors::{Nodes, Operator, Workers};
 use crate::constants::{
-    FIRST_BACKUP_SEED, FIRST_BUNDLE_SEED, FIRST_FAMILY_SEED, FIRST_FILTER_SEED,
-    FIRST_HALF_WORKING_SEED, FIRST_SLOW_STORAGE_SEED, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED,
-    FIRST_TRIM_SEED, MAX_DEAD_ROWS, PIECE_BYTES,
+    FIRST_BACKUP_SEED, FIRST_FAMILY_SEED, FIRST_FILTER_SEED, FIRST_HALF_WORKING_SEED,
+    FIRST_SLOW_STORAGE_SEED, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED,
+    MAX_DEAD_ROWS, PIECE_BYTES,
 };
 use crate::failpoints::Failpoints;
 use crate::faults::ActiveFaults;
 use crate::machine::{Clock, Executor, Host, Listeners, Log, Objects, Outages, Process};
 use crate::oracle::AllFacts;
 use crate::oracle::bundles::BundleFacts;
+use crate::oracle::placements::GivenTerms;
 use crate::oracle::snapshots::AllSnapshotFacts;
 use crate::oracle::uploads::Uploads;
 use crate::plan::Plan;
@@ -42,18 +43,15 @@ pub(crate) struct World {
     pub(crate) facts: AllFacts,
     pub(crate) uploads: Uploads,
     pub(crate) bundles: BundleFacts,
+    pub(crate) given_terms: GivenTerms,
     pub(crate) snapshots: AllSnapshotFacts,
 }
 
 impl World {
     pub(crate) fn new(seed: u64, trace: Trace, run_verbosely: bool) -> Arc<Self> {
         let rng = SeededRng::new(seed);
-        let (mut plan, has_bundles, seed) =
-            (Plan::draw(&rng), seed >= FIRST_BUNDLE_SEED, seed % FIRST_BUNDLE_SEED);
-        if has_bundles {
-            (plan.node.cluster.bundles, plan.node.tree.piece_bytes) =
-                (true, rng.pick(&PIECE_BYTES));
-        }
+        let mut plan = Plan::draw(&rng);
+        plan.node.tree.piece_bytes = rng.pick(&PIECE_BYTES);
         let plan = match seed {
             ..FIRST_STREAM_SEED => plan,
             FIRST_SLOW_STORAGE_SEED.. => {
@@ -95,6 +93,7 @@ impl World {
             facts: AllFacts::new(&plan),
             uploads: Uploads::default(),
             bundles: BundleFacts::default(),
+            given_terms: GivenTerms::default(),
             snapshots: AllSnapshotFacts::default(),
             plan,
             rng,

@@ -152,7 +152,8 @@ async fn a_node_on_a_copy_and_its_client_call_no_member_of_the_original() {
     assert!(!operator.describe(&partition()).await.unwrap().exists);
     world.overfill(&mut busy_once(&operator, "other", 0).await).await.unwrap();
     world.overfill(&mut task).await.unwrap();
-    assert_eq!(original.list("manifests/other").await.unwrap(), []);
+    let in_original = tidemark_bundle::Bundles::for_tool(world.env.clone(), &original);
+    assert!(in_original.read(&"other/store/0".parse().unwrap()).await.unwrap().entry.is_none());
     let is_copys = |name: &String| ["copy", "operator"].contains(&name.as_str());
     assert!(world.called.lock().iter().all(|(from, to)| is_copys(from) == is_copys(to)));
 }

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use tidemark_sim::{FIRST_BUNDLE_SEED, FIRST_SNAPSHOT_SEED, run};
+use tidemark_sim::{FIRST_SNAPSHOT_SEED, run};
 
 const SEEDS: u64 = 12;
 
@@ -12,8 +12,8 @@ fn a_seed_replays_exactly_in_this_process_and_in_another() {
 }
 
 #[test]
-fn a_seed_with_bundles_replays_exactly() {
-    assert_replays(FIRST_BUNDLE_SEED + FIRST_SNAPSHOT_SEED, SEEDS / 3);
+fn a_seed_with_snapshots_replays_exactly() {
+    assert_replays(FIRST_SNAPSHOT_SEED, SEEDS / 3);
 }
 
 fn assert_replays(first: u64, count: u64) {

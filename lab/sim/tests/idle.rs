@@ -27,7 +27,8 @@ const QUIET_AFTER: Duration = Duration::from_secs(600);
 /// The heap, but for the files in the bucket and the nodes' metadata and caches.
 async fn other_bytes(client: &Client, storage: &Storage) -> i64 {
     let mut excused_bytes = 0;
-    for file in storage.list("files/").await.unwrap() {
+    let listings = join_all(["files", "bundles", "twins"].map(|it| storage.list(it))).await;
+    for file in listings.into_iter().flat_map(Result::unwrap) {
         // The bucket keeps the buffer that it was given, with all its spare room.
         let bytes = storage.get(&file.path).await.unwrap().bytes;
         storage.put(&file.path, bytes.to_vec().into()).await.unwrap();
@@ -45,8 +46,7 @@ async fn other_bytes(client: &Client, storage: &Storage) -> i64 {
 async fn an_idle_partition_makes_no_request_and_takes_under_64_kb() {
     let env = Env::seeded(1);
     let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())));
-    let (storage, meter) =
-        storage.metered(|path| path.split('/').next(), tidemark_tree::COMMIT_FOLDERS);
+    let (storage, meter) = storage.metered(|path| path.split('/').next(), tidemark_bundle::FOLDERS);
     let network = PerfectNetwork::new(&env, 5040);
     for address in NODES {
         network.start(address, &storage).await;
@@ -61,10 +61,18 @@ async fn an_idle_partition_makes_no_request_and_takes_under_64_kb() {
         );
         env.sleep(QUIET_AFTER).await;
         assert!(
-            meter.take_requests().contains_key("files") && network.messages.swap(0, Relaxed) > 0
+            meter.take_requests().contains_key("bundles") && network.messages.swap(0, Relaxed) > 0
         );
         env.sleep(QUIET_AFTER).await;
-        assert_eq!(meter.take_requests().into_keys().collect::<Vec<_>>(), ["cluster"]);
+        // Each node looks for its seal, and lists its bundles for the scrub.
+        let mut requests = meter.take_requests();
+        requests.remove("cluster");
+        let counts = requests.iter().map(|(folder, it)| (folder.as_str(), it.gets + it.puts));
+        for (folder, count) in counts {
+            let each = [("seals", 22), ("bundles", 1), ("twins", 1)].into_iter();
+            let most = each.filter(|it| it.0 == folder).map(|it| it.1).sum::<u64>();
+            assert!(count <= most * NODES.len() as u64, "{count} requests for {folder}");
+        }
         assert_eq!(network.messages.load(Relaxed), 0);
         sizes_bytes.push(other_bytes(&client, &storage).await);
     }

@@ -1,27 +1,8 @@
 //! Verifies, rebuilds and replays that race with an owner, with trimming and with log compaction.
 //! None may report corruption, or leave the store behind its log.
 
-/// Makes two tests of each function that takes a [`Spare`].
-macro_rules! both_ways {
-    ($($case:ident),* $(,)?) => {$(
-        mod $case {
-            #[tokio::test(start_paused = true)]
-            async fn with_a_spare() {
-                super::$case(crate::Spare::Left).await;
-            }
-
-            #[tokio::test(start_paused = true)]
-            async fn without_one() {
-                super::$case(crate::Spare::Lost).await;
-            }
-        }
-    )*};
-}
-
 #[path = "repair_races/dropped_snapshots.rs"]
 mod dropped_snapshots;
-#[path = "repair_races/empty_backups.rs"]
-mod empty_backups;
 #[expect(dead_code, reason = "these tests bring a log of their own")]
 mod fixture;
 #[path = "repair_races/forgotten_deletes.rs"]
@@ -32,16 +13,14 @@ mod long_transactions;
 mod open_bugs;
 #[path = "repair_races/owners_snapshots.rs"]
 mod owners_snapshots;
+#[path = "repair_races/restores.rs"]
+mod restores;
 #[path = "repair_races/revoked_tokens.rs"]
 mod revoked_tokens;
-#[path = "repair_races/second_backups.rs"]
-mod second_backups;
 #[path = "repair_races/short_of_gets.rs"]
 mod short_of_gets;
 #[path = "repair_races/slow_puts.rs"]
 mod slow_puts;
-#[path = "repair_races/spares.rs"]
-mod spares;
 #[path = "repair_races/trimmed_replays.rs"]
 mod trimmed_replays;
 #[path = "repair_races/unanswered_drops.rs"]
@@ -51,9 +30,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::future::join_all;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
+use tidemark_bundle::Bundles;
 use tidemark_client::{
     Changelog, Client, Config, Error, Extent, LogError, Ownership, Producer, Store, StoreSpec,
     Task, Verified,
@@ -66,6 +47,7 @@ use tidemark_protocol::{
 };
 use tidemark_rpc::{Broken, Network};
 use tidemark_storage::{Bucket, Cloud, Storage};
+use tidemark_tree::lost_manifest;
 
 use self::fixture::PerfectNetwork;
 use self::slow_puts::SlowPuts;
@@ -297,34 +279,26 @@ struct World {
     log: Log,
     slow_log: Log,
     partition: PartitionId,
-    spare: Spare,
-}
-
-/// What becomes of the spare when a manifest is copied back.
-#[derive(Clone, Copy, PartialEq)]
-enum Spare {
-    /// As the manual says.
-    Left,
-    /// As in a cluster of format 2, where nothing else knows of the later state.
-    Lost,
 }
 
 impl World {
-    async fn with(spare: Spare) -> Self {
-        Self { spare, ..Self::new().await }
+    async fn manifest(&self) -> bytes::Bytes {
+        let found = Bundles::for_tool(self.env.clone(), &self.storage).read(&self.partition).await;
+        found.unwrap().entry.unwrap().manifest.clone()
     }
 
-    async fn copy_back(&self, manifest: bytes::Bytes) {
-        if self.spare == Spare::Lost {
-            self.storage.delete(&["spares/job/store/0".into()]).await.unwrap();
-        }
-        self.storage.put("manifests/job/store/0", manifest).await.unwrap();
+    /// The nodes restart on a bucket in which this is the partition's last, as they would on an earlier copy.
+    async fn put_back(&self, manifest: bytes::Bytes) {
+        let addresses = self.network.stop_all();
+        let bundles = Bundles::standalone(self.env.clone(), &self.storage);
+        bundles.plant(&self.partition, manifest).await.unwrap();
+        drop(bundles);
+        join_all(addresses.iter().map(|it| self.network.start(it, &self.storage))).await;
     }
 
-    async fn corrupt_manifest_and_spare(&self) {
-        for path in ["spares/job/store/0", "manifests/job/store/0"] {
-            self.storage.put(path, "corrupt".into()).await.unwrap();
-        }
+    /// As `tidemark give-up-bundle` leaves it.
+    async fn lose_manifest(&self) {
+        self.put_back(lost_manifest(&self.partition, Some(&self.manifest().await))).await;
     }
 
     async fn new() -> Self {
@@ -339,14 +313,16 @@ impl World {
     }
 
     async fn on(env: Env, bucket: Arc<dyn Bucket>) -> Self {
-        let network = PerfectNetwork::new(&env, 1);
+        let mut network = PerfectNetwork::new(&env, 1);
+        // So that a test can list and remove each file, and put a manifest back without its bundle.
+        Arc::get_mut(&mut network).unwrap().config.tree.piece_bytes = 0;
         let storage = Storage::new(env.clone(), bucket);
         network.start(NODE, &storage).await;
         let client = Client::on(env.clone(), network.clone(), Config::new([NODE]));
         let log = Log { env: env.clone(), delay: Duration::ZERO, state: Arc::default(), epoch: 0 };
         let slow_log = Log { delay: SLOW, ..log.clone() };
         let partition = PartitionId::new("job", "store", 0).unwrap();
-        Self { env, network, storage, client, log, slow_log, partition, spare: Spare::Left }
+        Self { env, network, storage, client, log, slow_log, partition }
     }
 
     fn slow_client(&self) -> Client {
@@ -463,20 +439,6 @@ async fn an_old_owner_whose_replay_is_trimmed_away_behind_a_new_one_is_fenced() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_owner_whose_replay_is_trimmed_away_behind_a_restored_manifest_is_fenced() {
-    let (world, path) = (World::new().await, "manifests/job/store/0");
-    world.write().await;
-    let saved = world.storage.get(path).await.unwrap().bytes;
-    world.client.drop_store(&world.partition).await.unwrap();
-    let restore = async || {
-        world.storage.put(path, saved).await.unwrap();
-        world.log.state.lock().trim();
-    };
-    let opened = world.race(world.open(&world.slow_log), SLOW / 2, restore).await;
-    assert!(matches!(opened, Err(Error::Fenced(_))), "{:?}", opened.err());
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_rebuild_whose_replay_is_trimmed_away_behind_an_owner_is_fenced() {
     let world = World::new().await;
     world.write().await;
@@ -546,12 +508,11 @@ async fn the_last_commit_of_an_idle_owner_reaches_a_store_that_is_rebuilt() {
 #[tokio::test(start_paused = true)]
 async fn the_last_commit_of_an_idle_owner_reaches_a_store_that_is_restored() {
     for hides_epochs in [false, true] {
-        let ((world, mut task), path) =
-            (World::with_owner(hides_epochs).await, "manifests/job/store/0");
-        let backup = world.storage.get(path).await.unwrap().bytes;
+        let (world, mut task) = World::with_owner(hides_epochs).await;
+        let backup = world.manifest().await;
         commit_a_row(&mut task).await;
         task.flush().await.unwrap();
-        world.storage.put(path, backup).await.unwrap();
+        world.put_back(backup).await;
         commit_a_row(&mut task).await;
         world.assert_catches_up().await;
     }
@@ -560,14 +521,13 @@ async fn the_last_commit_of_an_idle_owner_reaches_a_store_that_is_restored() {
 #[tokio::test(start_paused = true)]
 async fn so_it_does_if_the_manifest_was_corrupt_for_an_hour_before_that() {
     for hides_epochs in [false, true] {
-        let ((world, mut task), path) =
-            (World::with_owner(hides_epochs).await, "manifests/job/store/0");
-        let backup = world.storage.get(path).await.unwrap().bytes;
-        world.corrupt_manifest_and_spare().await;
+        let (world, mut task) = World::with_owner(hides_epochs).await;
+        let backup = world.manifest().await;
+        world.lose_manifest().await;
         commit_a_row(&mut task).await;
         world.network.start(NODE, &world.storage).await;
         world.env.sleep(HOUR).await;
-        world.storage.put(path, backup).await.unwrap();
+        world.put_back(backup).await;
         world.client.verify(&world.partition, &world.log, 1 << 20).await.unwrap();
         world.assert_catches_up().await;
         assert!(matches!(task.commit(2).await, Err(Error::Corrupt(_))));
@@ -577,18 +537,18 @@ async fn so_it_does_if_the_manifest_was_corrupt_for_an_hour_before_that() {
 #[tokio::test(start_paused = true)]
 async fn so_it_does_if_the_store_was_dropped_for_an_hour_before_that() {
     for hides_epochs in [false, true] {
-        let ((world, mut task), path) =
-            (World::with_owner(hides_epochs).await, "manifests/job/store/0");
-        let (backup, mut files) = (world.storage.get(path).await.unwrap().bytes, Vec::new());
+        let (world, mut task) = World::with_owner(hides_epochs).await;
+        let (backup, mut files) = (world.manifest().await, Vec::new());
         for file in world.storage.list("files").await.unwrap() {
             files.push((world.storage.get(&file.path).await.unwrap().bytes, file.path));
         }
         world.client.drop_store(&world.partition).await.unwrap();
         commit_a_row(&mut task).await;
         world.env.sleep(HOUR).await;
-        for (bytes, path) in files.into_iter().chain([(backup, path.into())]) {
+        for (bytes, path) in files {
             world.storage.put(&path, bytes).await.unwrap();
         }
+        world.put_back(backup).await;
         world.client.verify(&world.partition, &world.log, 1 << 20).await.unwrap();
         world.assert_catches_up().await;
     }
@@ -598,15 +558,14 @@ async fn so_it_does_if_the_store_was_dropped_for_an_hour_before_that() {
 async fn so_it_does_if_the_log_was_away_meanwhile() {
     // The store is mended during the outage, or at its end.
     for (hides_epochs, away) in [(false, HOUR), (true, HOUR), (true, Duration::ZERO)] {
-        let ((world, mut task), path) =
-            (World::with_owner(hides_epochs).await, "manifests/job/store/0");
-        let backup = world.storage.get(path).await.unwrap().bytes;
-        world.corrupt_manifest_and_spare().await;
+        let (world, mut task) = World::with_owner(hides_epochs).await;
+        let backup = world.manifest().await;
+        world.lose_manifest().await;
         commit_a_row(&mut task).await;
         world.network.start(NODE, &world.storage).await;
         world.log.state.lock().is_away = true;
         world.env.sleep(HOUR).await;
-        world.storage.put(path, backup).await.unwrap();
+        world.put_back(backup).await;
         world.client.refresh(&world.partition).await.unwrap();
         world.env.sleep(away).await;
         world.log.state.lock().is_away = false;

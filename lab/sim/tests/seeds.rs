@@ -1,9 +1,8 @@
 //! The promises hold on a few hundred seeds, and those seeds reach the situations that matter.
 
 use tidemark_sim::{
-    Batch, FIRST_BACKUP_SEED, FIRST_BUNDLE_SEED, FIRST_FAMILY_SEED, FIRST_FILTER_SEED,
-    FIRST_HALF_WORKING_SEED, FIRST_SLOW_STORAGE_SEED, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED,
-    FIRST_TRIM_SEED, run,
+    Batch, FIRST_BACKUP_SEED, FIRST_FAMILY_SEED, FIRST_FILTER_SEED, FIRST_HALF_WORKING_SEED,
+    FIRST_SLOW_STORAGE_SEED, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED, run,
 };
 
 const SEEDS: u64 = 500;
@@ -15,8 +14,6 @@ const FILTER_SEEDS: u64 = 60;
 const FAMILY_SEEDS: u64 = 48;
 const HALF_WORKING_SEEDS: u64 = 80;
 const SLOW_STORAGE_SEEDS: u64 = 20;
-const BUNDLE_SEEDS: u64 = 120;
-const BUNDLE_SEEDS_OF_A_KIND: u64 = 10;
 
 /// Seeds that once failed; `journal/simulation.md` says how. Any new message changes their stories, so they guard
 /// no fix: its directed test and its mutant do.
@@ -89,11 +86,6 @@ const SITUATIONS: &[&str] = &[
     "hot set saved",
     "idle owner lost its primary",
     "idle store's orphan left by a restart",
-    "late write undone",
-    "manifest corrupt through a restart",
-    "manifest replaced by its spare",
-    "manifest without a spare through a restart",
-    "manifest restored to an earlier epoch",
     "compaction",
     "disk pressure compaction",
     "compaction half done",
@@ -128,6 +120,19 @@ const SITUATIONS: &[&str] = &[
     "store verified",
     "takeover",
     "tree at its cap of runs",
+    "both copies of a head corrupt",
+    "both copies of a head missing",
+    "bundle after its seal",
+    "live member sealed",
+    "bundle damaged through a restart",
+    "bundle deleted",
+    "bundle with a slot that is lent",
+    "copy of a bundle damaged",
+    "deleted bundles brought back",
+    "member cut off from its lease alone",
+    "piece copied",
+    "placement replaced under sleeping nodes",
+    "seal lost",
     "BUSY",
     "WRONG_CLUSTER",
     "WRONG_OFFSET",
@@ -183,7 +188,6 @@ const BACKUP_SITUATIONS: &[&str] = &[
 const FILTER_SITUATIONS: &[&str] = &[
     "abort",
     "get answered by the owner's filter",
-    "manifest restored to an earlier epoch",
     "open at a snapshot",
     "owner's filter loaded",
     "owner's filter too large for its cache",
@@ -211,23 +215,6 @@ const HALF_WORKING_SITUATIONS: &[&str] = &[
     "node found slow",
     "node's disk found slow",
     "request relayed",
-];
-
-const BUNDLE_SITUATIONS: &[&str] = &[
-    "both copies of a head corrupt",
-    "bundle after its seal",
-    "bundle damaged through a restart",
-    "bundle deleted",
-    "bundle with a slot that is lent",
-    "copy of a bundle damaged",
-    "deleted bundles brought back",
-    "file deleted",
-    "member cut off from its lease alone",
-    "piece copied",
-    "placement replaced under sleeping nodes",
-    "primary stopped before a manifest write",
-    "seal lost",
-    "takeover",
 ];
 
 /// No seed of the `count` from `first` on may fail, and together they must reach the `situations`.
@@ -285,55 +272,6 @@ fn no_seed_with_slow_or_unreachable_nodes_breaks_a_promise() {
 fn no_seed_with_a_node_whose_storage_is_slow_breaks_a_promise() {
     let situations = ["node's storage found slow"].into_iter();
     assert_sound(FIRST_SLOW_STORAGE_SEED, SLOW_STORAGE_SEEDS, situations);
-}
-
-#[test]
-fn no_seed_with_bundles_breaks_a_promise() {
-    let situations = BUNDLE_SITUATIONS.iter().copied().chain(tidemark_sim::fault_names());
-    assert_sound(FIRST_BUNDLE_SEED, BUNDLE_SEEDS, situations);
-}
-
-fn assert_sound_with_bundles(first: u64) {
-    assert_sound(
-        FIRST_BUNDLE_SEED + first,
-        BUNDLE_SEEDS_OF_A_KIND,
-        ["takeover", "bundle deleted"].into_iter(),
-    );
-}
-
-#[test]
-fn no_seed_of_a_stream_job_breaks_a_promise_in_bundles() {
-    assert_sound_with_bundles(FIRST_STREAM_SEED);
-}
-
-#[test]
-fn no_seed_that_trims_a_replay_breaks_a_promise_in_bundles() {
-    assert_sound_with_bundles(FIRST_TRIM_SEED);
-}
-
-#[test]
-fn no_seed_with_snapshots_breaks_a_promise_in_bundles() {
-    assert_sound_with_bundles(FIRST_SNAPSHOT_SEED);
-}
-
-#[test]
-fn no_seed_with_backups_breaks_a_promise_in_bundles() {
-    assert_sound_with_bundles(FIRST_BACKUP_SEED);
-}
-
-#[test]
-fn no_seed_with_filters_breaks_a_promise_in_bundles() {
-    assert_sound_with_bundles(FIRST_FILTER_SEED);
-}
-
-#[test]
-fn no_seed_with_a_family_breaks_a_promise_in_bundles() {
-    assert_sound_with_bundles(FIRST_FAMILY_SEED);
-}
-
-#[test]
-fn no_seed_with_slow_nodes_breaks_a_promise_in_bundles() {
-    assert_sound_with_bundles(FIRST_HALF_WORKING_SEED);
 }
 
 #[test]

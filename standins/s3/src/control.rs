@@ -41,6 +41,11 @@ impl Control {
         self.servers.len()
     }
 
+    /// Their addresses.
+    pub fn servers(&self) -> &[SocketAddr] {
+        &self.servers
+    }
+
     /// Replaces all faults, the latency too. A server that restarts has those of its command line.
     pub async fn set_faults(&self, faults: &Faults) -> Result<()> {
         let body = serde_json::to_vec(faults)?;

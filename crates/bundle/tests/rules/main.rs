@@ -183,3 +183,25 @@ async fn a_thousand_partitions_commit_and_are_taken_over_in_a_few_requests() {
     assert_eq!(new.report().at_home, [0]);
     assert!(requests() <= 20);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_corrupt_copy_is_replaced_within_a_day_or_soon_after_a_read_has_met_it() {
+    for (copy, is_read, wait_s) in [(0, false, 86_460), (1, false, 86_460), (0, true, 60)] {
+        let world = World::new();
+        let (member, storage) = (world.first_primary().await.0, world.storage());
+        world.wait(100).await;
+        let piece = member.at_hand(&partition(0)).unwrap().pieces[0].1.clone();
+        let read = || piece.read(&storage, |path, range| member.get_shared(path, range));
+        let path = |copy| piece.place().unwrap().bundle.path(&storage, copy);
+        let damaged = path(copy);
+        let inverted = world.objects.lock().stored[&damaged].iter().map(|byte| !byte).collect();
+        world.objects.lock().stored.insert(damaged.clone(), inverted);
+        if is_read {
+            assert_eq!(read().await, Ok(Some("first".into())));
+        }
+        world.wait(wait_s).await;
+        assert!(!world.objects.lock().stored.contains_key(&damaged));
+        world.objects.lock().stored.remove(&path(1 - copy));
+        assert_eq!(read().await, Ok(Some("first".into())));
+    }
+}

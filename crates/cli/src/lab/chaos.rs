@@ -65,11 +65,6 @@ pub struct Args {
     /// Use TLS and tokens, from workers to nodes and between nodes
     #[arg(long, conflicts_with = "nodes")]
     secure: bool,
-    // Off since a cluster is without bundles by default. Turn it on as another run, after a change to commits or to the
-    // cluster. See journal/bundles.md.
-    /// Have the nodes commit in bundles
-    #[arg(long, conflicts_with = "nodes")]
-    bundles: bool,
     /// Use the cluster of these nodes instead of starting one; only the workers get faults from here
     #[arg(long, value_delimiter = ',', value_parser = tidemark_input::parse_address, value_name = "ADDR,...", requires = "log")]
     nodes: Vec<String>,
@@ -108,7 +103,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         faults: args.faults,
         timeout: args.timeout,
         secure: args.secure,
-        bundles: args.bundles,
         remote: (!remote.nodes.is_empty()).then_some(remote),
     };
     let kept = format!("the processes' logs and data are kept in {}", dir.display());

@@ -48,6 +48,9 @@ pub struct Args {
     /// For tests, whose state is tiny: holds the trees to less than --memory leaves for them
     #[arg(long, hide = true, value_name = "SIZE")]
     tree_memory: Option<ByteSize>,
+    /// For tests, whose files are tiny: a larger one is an object of its own, and no piece of a bundle
+    #[arg(long, hide = true, value_name = "SIZE")]
+    piece_size: Option<ByteSize>,
     /// A folder for the disk cache, which keeps it for the next start, or `none` to run without one
     /// [default: tidemark/port-PORT in $XDG_CACHE_HOME or ~/.cache, with the port of --listen,
     /// emptied when the node stops]
@@ -69,10 +72,6 @@ pub struct Args {
     /// Lease duration: how long after a node fails its partitions are taken over. At most 5m
     #[arg(long, default_value = "4s", value_parser = parse_lease, value_name = "TIME")]
     lease: Duration,
-    // See `tidemark_cluster::Config::bundles` for what it gains, and why it is off.
-    /// Found a new cluster whose nodes commit all their partitions together. A preview: see docs/internals/bundles.md
-    #[arg(long)]
-    bundles: bool,
     /// Upgrade a bucket of an earlier format to this one, for good, once all its old nodes have stopped
     #[arg(long, value_parser = ["4"], value_name = "FORMAT")]
     upgrade_to_format: Option<String>,
@@ -185,7 +184,6 @@ impl Args {
         config.cluster.lease = self.lease;
         config.cluster.drain_timeout = self.drain_timeout;
         config.cluster.slots = self.slots;
-        config.cluster.bundles = self.bundles;
         config.cluster.may_upgrade = self.upgrade_to_format.is_some();
         config.memory_bytes = self.memory.as_u64();
         config.tree.memory_bytes =
@@ -193,6 +191,8 @@ impl Args {
         config.max_replicas = memory.max_replicas;
         config.tree.file_list_bytes = memory.file_list_bytes;
         config.tree.ledger = memory.ledger.clone();
+        config.tree.piece_bytes =
+            self.piece_size.map_or(config.tree.piece_bytes, |size| size.as_u64() as usize);
         config.tree.delete_grace = self.delete_grace;
         config.tree.gets_per_s = self.storage_get_rate;
         config.tree.fill_bytes_per_s = self.fill_rate.map(|rate| rate.as_u64());

@@ -11,6 +11,7 @@ mod drop;
 mod export;
 #[cfg(any(feature = "kafka", feature = "lab"))]
 mod future_timestamp_flags;
+mod give_up_bundle;
 #[cfg(feature = "kafka")]
 mod import;
 mod inspect;
@@ -93,6 +94,8 @@ pub enum Command {
     Rebuild(rebuild::Args),
     /// Let the cluster use this release's format, once all its nodes are upgraded
     RaiseFormat(raise_format::Args),
+    /// Go on without a bundle that has no sound copy. Its partitions must then be rebuilt or restored
+    GiveUpBundle(give_up_bundle::Args),
     /// Replace a placement that is corrupt or missing. The nodes can keep running
     ResetPlacement(reset_placement::Args),
 }
@@ -127,6 +130,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         #[cfg(any(feature = "kafka", feature = "lab"))]
         Command::Rebuild(args) => rebuild::run(args),
         Command::RaiseFormat(args) => raise_format::run(args),
+        Command::GiveUpBundle(args) => give_up_bundle::run(args),
         Command::ResetPlacement(args) => reset_placement::run(args),
     }
 }

@@ -88,7 +88,10 @@ async fn no_key_value_or_token_appears_in_a_log_a_metric_or_an_error() {
     let dir = TempDir::new().unwrap();
     // The libraries' most detailed logs too.
     let env = vec![("TIDEMARK_LOG".into(), "trace".into())];
-    let world = World::of(ClusterSpec { env, ..ClusterSpec::new(BINARY, dir.path()) }, dir).await;
+    let node_args = vec!["--piece-size=0".into()];
+    let world =
+        World::of(ClusterSpec { env, node_args, ..ClusterSpec::new(BINARY, dir.path()) }, dir)
+            .await;
     let token = world.token("workers", "job", "admin").await.current_token().unwrap().unwrap();
     let (good, wrong) = (world.showing(Some(token.reveal())), world.showing(Some(WRONG_TOKEN)));
     let (address, client, mut said) = (world.address(), world.client(&good), format!("{good:?}"));

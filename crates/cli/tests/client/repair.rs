@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use tidemark_client::{Changelog, Client, Range, Store, StoreSpec, Timestamp};
 use tidemark_env::Env;
-use tidemark_harness::BUCKET;
 use tidemark_protocol::wire::{self, request};
 use tidemark_protocol::{Record, RecordsBuilder};
 use tidemark_rpc::{Frames, Lane, Peers};
@@ -49,23 +48,21 @@ impl World {
         assert!(output.status.success() == success && printed.contains(text), "{args}: {printed}");
     }
 
-    /// Flips a bit in the one object of `job/cards/0` that is its manifest, or its file, and has
-    /// the node forget what it knew.
-    async fn corrupt(&self, manifest: bool) -> String {
-        let listed = self.cluster.control().list(BUCKET).await.unwrap().into_iter();
-        let mut paths = listed.map(|object| object.key).filter(|path| path.contains("cards"));
-        let folder = if manifest { "manifests/" } else { "files/" };
-        let path = paths.find(|path| path.starts_with(folder)).unwrap();
-        let storage = self.cluster.storage();
-        let mut bytes = storage.get(&path).await.unwrap().bytes.to_vec();
-        bytes[20] ^= 1;
+    /// Changes a byte of the one file of `job/cards/0`, and has the node forget what it knew.
+    async fn corrupt_file(&self) -> String {
         self.cluster.nodes[0].kill().await;
-        storage.put(&path, bytes.into()).await.unwrap();
-        if manifest {
-            storage.delete(&["spares/job/cards/0".into()]).await.unwrap();
-        }
+        let path = self.cluster.pieces(&partition("cards")).await.unwrap().remove(0);
+        self.cluster.corrupt_piece(&partition("cards"), &path).await.unwrap();
         self.cluster.nodes[0].restart().await.unwrap();
         path
+    }
+
+    /// Runs a command on the bucket, and gives its exit code and all that it prints.
+    async fn on_bucket(&self, args: &str) -> (Option<i32>, String) {
+        let mut command = Command::new(BINARY);
+        command.args(args.split(' ')).args(["--storage", &self.cluster.storage_url()]);
+        let output = command.output().await.unwrap();
+        (output.status.code(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
     }
 
     async fn expect_whole(&self, client: &Client) {
@@ -79,7 +76,7 @@ impl World {
 async fn a_corrupt_file_is_named_and_the_partition_is_rebuilt() {
     let (world, client) = filled().await;
     world.expect("verify job", true, "job/cards/0 ok: 2000 rows").await;
-    let path = world.corrupt(false).await;
+    let path = world.corrupt_file().await;
     world.expect("verify job", false, &path).await;
     world.expect("verify job", false, "job/other/0 ok").await;
     world.expect("rebuild job/cards/0", true, "is rebuilt").await;
@@ -87,12 +84,36 @@ async fn a_corrupt_file_is_named_and_the_partition_is_rebuilt() {
 }
 
 #[tokio::test]
-async fn a_partition_with_a_corrupt_manifest_is_rebuilt_once_its_settings_are_given() {
+async fn the_partitions_of_a_bundle_that_is_given_up_are_rebuilt_once_their_settings_are_given() {
     let (world, client) = filled().await;
-    let path = world.corrupt(true).await;
-    world.expect("verify job", false, &path).await;
+    let (node, storage) = (&world.cluster.nodes[0], world.cluster.storage());
+    node.kill().await;
+    let mut head = String::new();
+    for folder in ["twins", "bundles"] {
+        head = storage.list(folder).await.unwrap().pop().unwrap().path;
+        storage.put(&head, "corrupt".into()).await.unwrap();
+    }
+    let (code, said) = world.on_bucket("inspect job/cards/0").await;
+    assert!(code == Some(5) && said.contains(&head), "{said}");
+    let give_up = format!("give-up-bundle {head}");
+    assert!(world.on_bucket(&give_up).await.1.contains("start the nodes"));
+    assert_eq!(world.on_bucket("give-up-bundle job/cards/0").await.0, Some(2));
+
+    let repair = async {
+        while !std::fs::read_to_string(&node.spec().log).unwrap().contains("give-up-bundle") {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        let (code, said) = world.on_bucket(&give_up).await;
+        assert!(code == Some(1) && said.contains("job/cards/0\n  job/other/0"), "{said}");
+        assert_eq!(world.on_bucket(&format!("{give_up} --yes")).await.0, Some(0));
+    };
+    let both = async { tokio::join!(node.restart(), repair).0.unwrap() };
+    tokio::time::timeout(TIMEOUT, both).await.unwrap();
+    assert!(world.on_bucket(&give_up).await.1.contains("nothing was changed"));
+    world.expect("verify job", false, "manifests/job/cards/0").await;
     world.expect("rebuild job/cards/0", false, "settings").await;
     world.expect("rebuild job/cards/0 --retention 60s --prefix-bytes 0", true, "is rebuilt").await;
+    world.expect("rebuild job/other/0 --retention 0s --prefix-bytes 0", true, "is rebuilt").await;
     world.expect_whole(&client).await;
 }
 

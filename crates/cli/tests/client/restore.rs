@@ -1,9 +1,8 @@
-//! An operator puts an older copy of a manifest back, as `docs/repair.md` describes.
+//! An operator takes a partition back to a snapshot behind its owner, or finds its manifest lost.
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use tidemark_client::{Client, Config, Error, Store, StoreSpec, Task, Timestamp};
+use tidemark_client::{Client, Config, Error, SnapshotId, Store, StoreSpec, Task, Timestamp};
 use tidemark_env::Env;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{Reason, Records};
@@ -12,10 +11,7 @@ use tidemark_rpc::{CallError, Frames, Lane, Peers};
 use crate::{TIMEOUT, World, partition, reader};
 
 pub const STORE: Store = Store(0);
-pub const MANIFEST: &str = "manifests/job/rows/0";
-pub const SPARE: &str = "spares/job/rows/0";
-/// The files of the saved manifest outlast the test, whatever is compacted.
-pub const NODE_ARGS: &str = "--delete-grace 1h";
+const MANIFEST: &str = "manifests/job/rows/0";
 
 /// With no cache, so that each read of a durable row is a node's answer.
 pub fn client(world: &World) -> Client {
@@ -28,19 +24,19 @@ pub async fn write(task: &mut Task, value: &str) -> Result<(), Error> {
     task.flush().await
 }
 
+pub async fn save(task: &mut Task) -> SnapshotId {
+    let id = SnapshotId::new(1).unwrap();
+    task.snapshot(0, id).await.unwrap();
+    id
+}
+
 impl World {
     pub async fn open_rows(&self, client: &Client) -> Task {
         self.open(client, &[StoreSpec::new("rows")]).await
     }
 
-    pub async fn save_manifest(&self) -> Bytes {
-        self.cluster.storage().get(MANIFEST).await.unwrap().bytes
-    }
-
-    pub async fn restore_manifest(&self, saved: Bytes) {
-        let storage = self.cluster.storage();
-        storage.put(MANIFEST, "corrupt".into()).await.unwrap();
-        storage.put(MANIFEST, saved).await.unwrap();
+    pub async fn restore(&self, saved: SnapshotId) {
+        client(self).restore(&partition("rows"), saved).await.unwrap();
     }
 
     /// Sends an empty segment of `epoch` at the right offset to the first node.
@@ -64,19 +60,19 @@ impl World {
 }
 
 #[tokio::test]
-async fn after_a_manifest_is_restored_every_reader_sees_each_new_value() {
-    let world = World::start(2, NODE_ARGS).await;
+async fn after_a_restore_every_reader_sees_each_new_value() {
+    let world = World::start(2, "").await;
     let client = client(&world);
     let mut task = world.open_rows(&client).await;
     write(&mut task, "first").await.unwrap();
     assert_eq!(task.get(STORE, b"key").await, Ok(Some("first".into())));
-    let saved = world.save_manifest().await;
+    let saved = save(&mut task).await;
     for number in 0..6u8 {
         task.put(STORE, &[number], b"other", Timestamp::ZERO).unwrap();
         task.commit(0).await.unwrap();
         task.flush().await.unwrap();
     }
-    world.restore_manifest(saved).await;
+    world.restore(saved).await;
 
     let outcome = write(&mut task, "committed").await;
     let mut task = world.open_rows(&client).await;
@@ -92,14 +88,14 @@ async fn after_a_manifest_is_restored_every_reader_sees_each_new_value() {
 
 #[tokio::test]
 async fn an_owner_that_only_reads_is_told_to_open_again() {
-    let world = World::start(1, NODE_ARGS).await;
+    let world = World::start(1, "").await;
     let client = client(&world);
     let mut task = world.open_rows(&client).await;
     write(&mut task, "first").await.unwrap();
-    let saved = world.save_manifest().await;
+    let saved = save(&mut task).await;
     write(&mut task, "second").await.unwrap();
+    world.restore(saved).await;
     world.cluster.nodes[0].kill().await;
-    world.restore_manifest(saved).await;
     world.cluster.nodes[0].restart().await.unwrap();
 
     let outcome = task.get(STORE, b"another key").await;
@@ -109,19 +105,19 @@ async fn an_owner_that_only_reads_is_told_to_open_again() {
 
 #[tokio::test]
 async fn earlier_owners_stay_fenced_even_if_no_node_remembers_them() {
-    let world = World::start(1, NODE_ARGS).await;
+    let world = World::start(1, "").await;
     let client = client(&world);
     let mut task = world.open_rows(&client).await;
     write(&mut task, "first").await.unwrap();
-    let (saved, mut epochs) = (world.save_manifest().await, vec![task.epoch(STORE).0]);
+    let (saved, mut epochs) = (save(&mut task).await, vec![task.epoch(STORE).0]);
     for _ in 0..2 {
         world.cluster.nodes[0].kill().await;
         world.cluster.nodes[0].restart().await.unwrap();
         epochs.push(world.open_rows(&client).await.epoch(STORE).0);
     }
     let before = client.describe(&partition("rows")).await.unwrap();
+    world.restore(saved).await;
     world.cluster.nodes[0].kill().await;
-    world.restore_manifest(saved).await;
     world.cluster.nodes[0].restart().await.unwrap();
 
     for &epoch in &epochs {
@@ -133,49 +129,23 @@ async fn earlier_owners_stay_fenced_even_if_no_node_remembers_them() {
     assert_eq!(world.send_segment(&client, epoch).await, Ok(()));
 }
 
-/// The primary has no reason of its own to look at storage, so it still believes its tombstone.
-#[tokio::test]
-async fn each_command_acts_on_a_manifest_that_was_put_back_after_a_drop() {
-    let world = World::start(1, NODE_ARGS).await;
-    let client = client(&world);
-    write(&mut world.open_rows(&client).await, "first").await.unwrap();
-    let saved = world.save_manifest().await;
-    for (command, text) in [
-        ("verify job", "job/rows/0 ok: 1 rows"),
-        ("get job/rows/0 key", "first"),
-        ("rebuild job/rows/0", "is rebuilt"),
-        ("drop job/rows/0 --yes", "dropped 1 partition"),
-        ("drop job --yes", "dropped 1 partition"),
-    ] {
-        client.drop_store(&partition("rows")).await.unwrap();
-        world.restore_manifest(saved.clone()).await;
-        world.expect(command, true, text).await;
-    }
-    world.cluster.nodes[0].kill().await;
-    world.cluster.nodes[0].restart().await.unwrap();
-    world.expect("get job/rows/0 key", false, "was dropped").await;
-}
-
 #[tokio::test]
 async fn a_drop_replaces_a_tombstone_that_has_become_corrupt() {
-    let world = World::start(1, NODE_ARGS).await;
+    let world = World::start(1, "").await;
     let client = client(&world);
     write(&mut world.open_rows(&client).await, "first").await.unwrap();
     client.drop_store(&partition("rows")).await.unwrap();
-    world.cluster.storage().put(SPARE, "corrupt".into()).await.unwrap();
-    world.cluster.storage().put(MANIFEST, "corrupt".into()).await.unwrap();
+    world.cluster.lose_manifest("job/rows/0").await.unwrap();
     world.expect("drop job/rows/0 --yes", true, "dropped 1 partition").await;
-    assert_ne!(world.save_manifest().await, "corrupt");
+    assert!(!client.describe(&partition("rows")).await.unwrap().exists);
 }
 
 #[tokio::test]
-async fn status_stops_naming_an_object_once_it_is_put_back_and_verified() {
-    let world = World::start(3, NODE_ARGS).await;
+async fn status_stops_naming_an_object_once_it_is_rebuilt_and_verified() {
+    let world = World::start(3, "").await;
     let client = client(&world);
     write(&mut world.open_rows(&client).await, "first").await.unwrap();
-    let saved = world.save_manifest().await;
-    world.cluster.storage().put(SPARE, "corrupt".into()).await.unwrap();
-    world.cluster.storage().put(MANIFEST, "corrupt".into()).await.unwrap();
+    world.cluster.lose_manifest("job/rows/0").await.unwrap();
     // Any node answers this, and remembers what it met.
     let peers = Peers::new(Env::system(), Arc::new(Frames::default()));
     for node in &world.config().seeds {
@@ -186,7 +156,7 @@ async fn status_stops_naming_an_object_once_it_is_put_back_and_verified() {
         assert!(peers.call(node, Lane::Bulk, peek, TIMEOUT).await.is_err());
     }
     world.expect("status", false, MANIFEST).await;
-    world.restore_manifest(saved).await;
+    world.expect("rebuild job/rows/0 --retention 0s --prefix-bytes 0", true, "is rebuilt").await;
     world.expect("verify job", true, "job/rows/0 ok").await;
     for node in &world.config().seeds {
         let report = request::Body::Report(wire::Report::default());

@@ -1,10 +1,10 @@
-//! Each way to learn how far a log may be trimmed, after an older manifest was put back behind an idle primary.
+//! Each way to learn how far a log may be trimmed, after a restore behind an idle owner.
 
 use serde_json::Value;
 use tidemark_client::{Client, Error, Offset, Task};
 use tokio::process::Command;
 
-use crate::restore::{MANIFEST, NODE_ARGS, SPARE, STORE, client, write};
+use crate::restore::{STORE, client, save, write};
 use crate::{BINARY, World, partition};
 
 impl World {
@@ -12,9 +12,9 @@ impl World {
     async fn take_last_flush_back(&self, client: &Client) -> (Task, u64) {
         let mut task = self.open_rows(client).await;
         write(&mut task, "first").await.unwrap();
-        let (saved, offset) = (self.save_manifest().await, task.offsets(STORE).committed);
+        let (saved, offset) = (save(&mut task).await, task.offsets(STORE).committed);
         write(&mut task, "second").await.unwrap();
-        self.restore_manifest(saved).await;
+        self.restore(saved).await;
         (task, offset.0)
     }
 
@@ -44,7 +44,7 @@ fn durable_offsets(printed: &Value) -> Vec<u64> {
 
 #[tokio::test]
 async fn a_description_has_the_durable_offset_of_the_manifest_in_the_bucket() {
-    let world = World::start(1, NODE_ARGS).await;
+    let world = World::start(1, "").await;
     let client = client(&world);
     let (_idle, restored) = world.take_last_flush_back(&client).await;
     let durable = client.describe(&partition("rows")).await.unwrap().durable;
@@ -54,7 +54,7 @@ async fn a_description_has_the_durable_offset_of_the_manifest_in_the_bucket() {
 
 #[tokio::test]
 async fn no_command_calls_more_durable_than_the_bucket_has() {
-    let world = World::start(1, NODE_ARGS).await;
+    let world = World::start(1, "").await;
     let client = client(&world);
     let (_idle, restored) = world.take_last_flush_back(&client).await;
     let mut told = Vec::new();
@@ -70,7 +70,7 @@ async fn no_command_calls_more_durable_than_the_bucket_has() {
 
 #[tokio::test]
 async fn a_flush_does_not_confirm_commits_that_the_bucket_no_longer_has() {
-    let world = World::start(1, NODE_ARGS).await;
+    let world = World::start(1, "").await;
     let (mut idle, _) = world.take_last_flush_back(&client(&world)).await;
     let outcome = idle.flush().await;
     assert!(matches!(outcome, Err(Error::Fenced(_))), "{outcome:?}");
@@ -78,11 +78,10 @@ async fn a_flush_does_not_confirm_commits_that_the_bucket_no_longer_has() {
 
 #[tokio::test]
 async fn a_corrupt_manifest_confirms_no_offset() {
-    let world = World::start(1, NODE_ARGS).await;
+    let world = World::start(1, "").await;
     let client = client(&world);
     write(&mut world.open_rows(&client).await, "first").await.unwrap();
-    world.cluster.storage().put(SPARE, "corrupt".into()).await.unwrap();
-    world.cluster.storage().put(MANIFEST, "corrupt".into()).await.unwrap();
+    world.cluster.lose_manifest("job/rows/0").await.unwrap();
     let outcome = client.describe(&partition("rows")).await;
     assert!(matches!(outcome, Err(Error::Corrupt(_))), "{outcome:?}");
     assert_eq!(durable_offsets(&world.json("stores job").await), [0]);

@@ -250,6 +250,7 @@ pub async fn a_clones_batches_fit_its_changelogs_limit(world: &World) {
 }
 
 pub async fn a_clone_that_has_lost_a_file_is_rebuilt(world: &World) {
+    let world = &world.with_own_cluster().await;
     regrouping_job(world, "frail").await;
     world.succeed("clone frail first frail2", "is ready").await;
     let storage = world.cluster.storage();
@@ -266,8 +267,7 @@ pub async fn a_clone_that_has_lost_a_file_is_rebuilt(world: &World) {
     world.client.update_snapshots(&counts_of("frail2"), &release).await.unwrap();
     world.succeed("verify frail2", "1 rows").await;
 
-    storage.put("spares/frail2/counts/0", "noise".into()).await.unwrap();
-    storage.put("manifests/frail2/counts/0", "noise".into()).await.unwrap();
+    world.cluster.lose_manifest("frail2/counts/0").await.unwrap();
     world.succeed("rebuild frail2/counts/0", "").await;
     world.succeed("verify frail2", "1 rows").await;
 }

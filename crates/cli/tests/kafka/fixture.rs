@@ -41,10 +41,15 @@ pub struct World {
     pub dir: TempDir,
 }
 
+/// Each file is an object, so that a case can damage it while the others go on.
+fn cluster_spec(dir: &TempDir) -> ClusterSpec {
+    ClusterSpec { node_args: vec!["--piece-size=0".into()], ..ClusterSpec::new(BINARY, dir.path()) }
+}
+
 impl World {
     pub async fn start() -> Self {
         let dir = TempDir::new().unwrap();
-        let spec = ClusterSpec::new(BINARY, dir.path());
+        let spec = cluster_spec(&dir);
         let script = example_script().await;
         let guarded = Port::reserve().unwrap();
         let guarded_address = guarded.address.to_string();
@@ -63,6 +68,17 @@ impl World {
         let broker = ProcessSpec { binary: script, server: true, ..spec.process("broker", args) };
         let (broker, cluster) =
             tokio::try_join!(Process::start(broker), Cluster::start(spec)).unwrap();
+        Self::of(cluster, broker, guarded_address, dir)
+    }
+
+    /// The same broker, and a node that a case may stop.
+    pub async fn with_own_cluster(&self) -> Self {
+        let dir = TempDir::new().unwrap();
+        let cluster = Cluster::start(cluster_spec(&dir)).await.unwrap();
+        Self::of(cluster, self.broker.clone(), self.guarded_address.clone(), dir)
+    }
+
+    fn of(cluster: Cluster, broker: Process, guarded_address: String, dir: TempDir) -> Self {
         let servers = broker.address().to_string();
         let seeds = [cluster.nodes[0].address().to_string()];
         Self {

@@ -81,20 +81,20 @@ pub async fn an_unknown_marker_is_listed_only_if_an_open_would_doubt_it(world: &
 
 /// Of two values of a field the last counts, so this appends a `store_id` of 0.
 async fn remove_store_id(world: &World, partition: &PartitionId) {
-    let (storage, path) = (world.cluster.storage(), format!("manifests/{partition}"));
-    let old = storage.get(&path).await.unwrap().bytes;
+    let old = world.cluster.manifest(partition).await.unwrap();
     let (old, checksum) = old.split_last_chunk::<4>().unwrap();
     let seed = u32::from_le_bytes(*checksum) ^ crc_fast::crc32_iscsi(old);
     let (meta_of_9_bytes, store_id) = ([6 << 3 | 2, 9], [14 << 3 | 1]);
     let mut new = [old, &meta_of_9_bytes, &store_id, &[0; 8]].concat();
     new.extend((crc_fast::crc32_iscsi(&new) ^ seed).to_le_bytes());
-    storage.put(&path, new.into()).await.unwrap();
+    world.cluster.replace_manifest(partition, new.into()).await.unwrap();
 }
 
 /// Its manifest is from the start of a replay, and the log has lost only records from before that.
 pub async fn an_earlier_versions_empty_store_skips_no_trimmed_record_until_it_is_accepted(
     world: &World,
 ) {
+    let world = &world.with_own_cluster().await;
     let (cards, topic) = (&PartitionId::new("blank", "cards", 0).unwrap(), "blank-cards-changelog");
     world.create(topic, &[("cleanup.policy", "compact,delete")]).await;
     let mut writer = world.writer(topic);

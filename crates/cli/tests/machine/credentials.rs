@@ -94,7 +94,7 @@ async fn every_object_is_written_with_the_encryption_that_was_asked_for() {
 
     let mut puts = recorded(&dir);
     puts.retain(|it| it["REQUEST_METHOD"] == "PUT" && it["PATH_INFO"] != format!("/{BUCKET}"));
-    for kind in ["/files/", "/manifests/", "/leases/", "/placement"] {
+    for kind in ["/bundles/", "/twins/", "/leases/", "/placement"] {
         assert!(puts.iter().any(|put| put["PATH_INFO"].as_str().unwrap().contains(kind)), "{kind}");
     }
     for put in puts {

@@ -11,7 +11,7 @@ use tidemark_log::LogClient;
 use tidemark_s3::Faults;
 
 use crate::background_job::Load;
-use crate::{TIMEOUT, World, eventually, root};
+use crate::{NO_PIECES, TIMEOUT, World, eventually, root};
 
 /// A store of Flink.
 const OPERATOR: &str = "cbc357ccb763df2852fee8c4fc7d55f2";
@@ -183,11 +183,9 @@ async fn a_corrupt_manifest_is_replaced_by_a_backup_once_that_has_proved_sound()
         .run(&format!("backup pay first --to {}", world.backup_url()))
         .await
         .expect(0, "backed up");
-    let (storage, manifest, file) =
-        (world.cluster.storage(), "manifests/pay/cards/0", &world.backup_files().await[0]);
+    let (storage, file) = (world.cluster.storage(), &world.backup_files().await[0]);
     let sound = storage.get(file).await.unwrap().bytes;
-    storage.put("spares/pay/cards/0", "rotten".into()).await.unwrap();
-    storage.put(manifest, "rotten".into()).await.unwrap();
+    world.cluster.lose_manifest("pay/cards/0").await.unwrap();
     storage.put(file, vec![7; sound.len()].into()).await.unwrap();
 
     let restore = format!("restore pay/cards first --yes --from {}", world.backup_url());
@@ -195,7 +193,7 @@ async fn a_corrupt_manifest_is_replaced_by_a_backup_once_that_has_proved_sound()
     let restore = format!("{restore} --drop-corrupt");
     world.run(&restore.replace(" --yes", "")).await.expect(1, "It first drops each one");
     world.run(&restore).await.expect(5, file);
-    assert_eq!(storage.get(manifest).await.unwrap().bytes, "rotten");
+    world.run("inspect pay/cards/0").await.expect(5, "manifests/pay/cards/0");
     storage.put(file, sound).await.unwrap();
     world.run(&restore).await.expect(0, "restored 1 partition");
     world.run("get pay/cards/0 first").await.expect(0, "paid");
@@ -309,8 +307,7 @@ async fn a_snapshot_that_has_lost_one_partition_still_restores_the_others() {
     world.run("restore pay first --yes").await.expect(1, "lacks pay/cards/0");
     assert_eq!(world.json("snapshot list pay").await["snapshots"][0]["is_complete"], false);
 
-    world.cluster.storage().put("spares/pay/cards/0", "noise".into()).await.unwrap();
-    world.cluster.storage().put("manifests/pay/cards/0", "noise".into()).await.unwrap();
+    world.cluster.lose_manifest("pay/cards/0").await.unwrap();
     world.run("restore pay/seen/0 first --yes").await.expect(0, "restored 1 partition");
     world.run("restore pay first --yes").await.expect(5, "manifests/pay/cards/0");
 }
@@ -359,8 +356,7 @@ async fn a_complete_checkpoint_needs_no_partition_that_its_job_has_left_behind()
 async fn a_last_partition_whose_manifest_was_lost_is_missed() {
     let world = World::start(1, "").await;
     world.checkpoint(0, "paid").await;
-    world.cluster.storage().put("spares/bare/cards/1", "noise".into()).await.unwrap();
-    world.cluster.storage().put("manifests/bare/cards/1", "noise".into()).await.unwrap();
+    world.cluster.lose_manifest("bare/cards/1").await.unwrap();
     world.run("drop bare/cards/1 --yes --snapshots keep").await.expect(0, "dropped");
     let (url, whole) = (world.backup_url(), "1 partition");
     world.run(&format!("backup bare 1 --to {url}")).await.expect(1, "lacks bare/cards/1");
@@ -370,7 +366,7 @@ async fn a_last_partition_whose_manifest_was_lost_is_missed() {
 
 #[tokio::test]
 async fn a_file_that_a_backup_has_found_corrupt_holds_the_trim_back_through_a_restart() {
-    let world = World::start(1, "").await;
+    let world = World::start(1, NO_PIECES).await;
     world.pay(1, "first").await;
     world.create("pay first").await.expect(0, "took");
     let storage = world.cluster.storage();
@@ -458,10 +454,7 @@ async fn a_mark_excuses_neither_a_rust_task_that_is_late_nor_a_manifest_that_was
         client.update_snapshots(&partition(0), &complete).await.unwrap();
         if job == "lost" {
             open(1).await.unwrap().snapshot(0, id).await.unwrap();
-            for folder in ["spares", "manifests"] {
-                let path = format!("{folder}/{}", partition(1));
-                world.cluster.storage().put(&path, "noise".into()).await.unwrap();
-            }
+            world.cluster.lose_manifest(&partition(1).to_string()).await.unwrap();
             let drop = format!("drop {} --yes --snapshots keep", partition(1));
             world.run(&drop).await.expect(0, "dropped");
         }
@@ -512,7 +505,7 @@ async fn its_replay_fences_an_owner_only_for_records_that_are_overdue() {
 
 #[tokio::test]
 async fn verify_checks_a_partition_that_has_only_snapshots_and_needs_no_log_for_that() {
-    let world = World::start(1, "").await;
+    let world = World::start(1, NO_PIECES).await;
     let storage = world.cluster.storage();
     for index in 0..2 {
         world.checkpoint(index, "paid").await;
@@ -530,32 +523,4 @@ async fn verify_checks_a_partition_that_has_only_snapshots_and_needs_no_log_for_
     world.run("drop pay/cards/0 --yes --snapshots keep").await.expect(0, "dropped");
     let verify = format!("verify pay --logs {}", world.cluster.logs[0].address());
     world.run(&verify).await.expect(8, "pay/cards/0 ok: it has only snapshots");
-}
-
-#[tokio::test]
-async fn a_manifest_that_was_copied_back_hides_no_later_checkpoint() {
-    let world = World::start(1, "").await;
-    let (client, storage) = (Client::new(world.config()), world.cluster.storage());
-    let (id, stores) = (|it| SnapshotId::new(it).unwrap(), [(StoreSpec::new(OPERATOR), None)]);
-    let backup = |job| format!("backup {job} 2 --to {}", world.backup_url());
-    for (job, command, saying) in [
-        ("backed", backup("backed"), "in 2 partitions"),
-        ("checked", "verify checked".into(), "/1 ok: it has no log, and 1 intact"),
-    ] {
-        let partition = |index| PartitionId::new(job, OPERATOR, index).unwrap();
-        let (path, mut earlier) = (format!("manifests/{}", partition(1)), None);
-        for index in 0..2 {
-            let mut task = client.open_without_log(partition(index).task, &stores).await.unwrap();
-            task.snapshot(0, id(1)).await.unwrap();
-            earlier = storage.get(&path).await.ok();
-            task.put(Store(0), b"key", b"paid", Timestamp::ZERO).unwrap();
-            task.snapshot(0, id(2)).await.unwrap();
-        }
-        let complete = SnapshotUpdate { complete: vec![id(2)], ..Default::default() };
-        client.update_snapshots(&partition(0), &complete).await.unwrap();
-        // This waits for the spare.
-        client.describe(&partition(1)).await.unwrap();
-        storage.put(&path, earlier.unwrap().bytes).await.unwrap();
-        world.run(&command).await.expect(0, saying);
-    }
 }

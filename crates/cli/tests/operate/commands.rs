@@ -116,14 +116,10 @@ async fn inspect_needs_no_node_tells_no_key_and_finds_damage() {
     world.run(&elsewhere).await.expect(3, "no cluster");
     assert_eq!(world.cluster.storage().list("typo").await.unwrap(), []);
 
-    world.cluster.storage().delete(&["spares/fraud/seen/1".into()]).await.unwrap();
-    for object in [path, "manifests/fraud/seen/1"] {
-        let mut bytes = world.cluster.storage().get(object).await.unwrap().bytes.to_vec();
-        bytes[20] ^= 1;
-        world.cluster.storage().put(object, bytes.into()).await.unwrap();
-        world.run(&format!("inspect {object}")).await.expect(5, "a checksum does not match");
-    }
-    world.cluster.nodes[0].restart().await.unwrap();
+    world.cluster.corrupt_piece(&"fraud/cards/0".parse().unwrap(), path).await.unwrap();
+    world.run(&format!("inspect {path}")).await.expect(5, "neither copy of its bundle");
+    world.cluster.lose_manifest("fraud/seen/1").await.unwrap();
+    world.run("inspect fraud/seen/1").await.expect(5, "manifests/fraud/seen/1");
     world.run("stores").await.expect(5, "the manifest of fraud/seen/1 is corrupt");
     world.run("get fraud/cards/0 a1").await.expect(5, path);
     let sentence = format!("critical: object {path} is corrupt or missing: rebuild its partition");

@@ -29,7 +29,7 @@ impl World {
 /// The first process has a grace period that it cannot outlive.
 #[tokio::test]
 async fn a_store_that_is_dropped_just_before_a_restart_loses_its_files() {
-    let mut world = World::start(1, "--delete-grace 1h").await;
+    let mut world = World::start(1, "--delete-grace 1h --piece-size 0").await;
     world.fill_and_drop().await;
     assert!(world.cluster.nodes[0].terminate(TIMEOUT).await.success());
     assert!(world.file_count().await > 0);
@@ -40,7 +40,7 @@ async fn a_store_that_is_dropped_just_before_a_restart_loses_its_files() {
 
 #[tokio::test]
 async fn a_dropped_store_leaves_the_memory_of_primary_and_standby_and_still_loses_its_files() {
-    let world = World::start(2, "--delete-grace 1s").await;
+    let world = World::start(2, "--delete-grace 1s --piece-size 0").await;
     let (client, control) = (Client::new(world.config()), world.cluster.control());
     let until_each_has = async |wanted: u64| {
         for node in 0..2 {
@@ -64,7 +64,7 @@ async fn a_dropped_store_leaves_the_memory_of_primary_and_standby_and_still_lose
 
 #[tokio::test]
 async fn deletes_that_the_bucket_refuses_are_reported_until_it_allows_them() {
-    let world = World::start(1, "--delete-grace 1s").await;
+    let world = World::start(1, "--delete-grace 1s --piece-size 0").await;
     let control = world.cluster.control();
     control.set_faults(&Faults { denies_deletes: true, ..Faults::default() }).await.unwrap();
     world.fill_and_drop().await;

@@ -38,6 +38,9 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 /// In every key and value that the tests write, and so in no log, metric or error.
 const CARD: &str = "4111111111111111";
 
+/// For a test that lists or damages files while the node runs.
+const NO_PIECES: &str = "--piece-size 0";
+
 struct World {
     cluster: Cluster,
     _dir: TempDir,

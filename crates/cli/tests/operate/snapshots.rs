@@ -2,7 +2,7 @@
 
 use tidemark_client::{Client, SnapshotId, Store, StoreSpec, TaskId, Timestamp};
 
-use crate::{World, eventually};
+use crate::{NO_PIECES, World, eventually};
 
 const FIRST: &str = "00000000000000a1";
 const SECOND: &str = "00000000000000b2";
@@ -10,7 +10,7 @@ const SECOND: &str = "00000000000000b2";
 /// The job `pay` has two tasks of two stores. Its key is `old` in the first snapshot, `new` in the second, and
 /// `now` in the stores.
 async fn with_two_snapshots() -> World {
-    let world = World::start(2, "--delete-grace 1s").await;
+    let world = World::start(2, "--delete-grace 1s --piece-size 0").await;
     let client = Client::new(world.config());
     for index in 0..2 {
         let mut task = world.open(&client, "pay", index, &["cards", "seen"]).await;
@@ -88,7 +88,7 @@ async fn drop_asks_again_before_it_deletes_snapshots() {
 
 #[tokio::test]
 async fn verify_checks_the_files_of_a_store_without_a_log_and_rebuild_refuses_it() {
-    let world = World::start(1, "").await;
+    let world = World::start(1, NO_PIECES).await;
     let (client, stores) = (Client::new(world.config()), [(StoreSpec::new("cards"), None)]);
     let mut task = client.open_without_log(TaskId::new("pay", 0).unwrap(), &stores).await.unwrap();
     task.put(Store(0), b"key", b"value", Timestamp::ZERO).unwrap();

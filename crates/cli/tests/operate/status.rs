@@ -143,12 +143,11 @@ async fn a_node_that_is_restarted_at_once_is_named_until_its_tasks_are_taken_ove
 }
 
 #[tokio::test]
-async fn a_loaded_manifest_that_verify_has_found_corrupt_is_named() {
+async fn a_manifest_that_verify_has_found_corrupt_is_named() {
     let world = World::start(1, "").await;
     let _task = world.open(&Client::new(world.config()), JOB, 0, &["cards"]).await;
     let path = "manifests/fraud/cards/0";
-    world.cluster.storage().put("spares/fraud/cards/0", "noise noise noise".into()).await.unwrap();
-    world.cluster.storage().put(path, "noise noise noise".into()).await.unwrap();
+    world.cluster.lose_manifest("fraud/cards/0").await.unwrap();
     let log = world.cluster.logs[0].address();
     world.run(&format!("verify fraud --logs {log}")).await.expect(5, path);
     let status = world.run("status").await;

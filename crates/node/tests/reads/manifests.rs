@@ -10,11 +10,10 @@ use futures::future::join_all;
 use tidemark_env::Env;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{MAX_KEY_BYTES, PartitionId, Reason};
-use tidemark_storage::{
-    Bucket, Cloud, Condition, Error, Listed, Object, Storage, Tag, TooLarge, Visitor,
-};
+use tidemark_storage::{Bucket, Cloud, Condition, Error, Listed, Object, Storage, Tag};
 
 use super::allocations::expect_within;
+use crate::bucket::plant;
 use crate::{Rig, partition, reason};
 
 pub(super) fn field(tag: u32, bytes: Vec<u8>) -> Vec<u8> {
@@ -47,51 +46,17 @@ pub(super) fn follow(files: u64, key_bytes: usize) -> request::Body {
     })
 }
 
-/// Each partition of the job `large` has 2,000 files, and the job `many` has `stores` dropped ones.
-struct Crowded {
-    env: Env,
+/// Notes whether the files of one partition have been listed.
+struct Watched {
     cloud: Cloud,
-    stores: u32,
-    has_listed_last_files: AtomicBool,
-}
-
-impl Crowded {
-    async fn start(stores: u32) -> (Rig, Arc<Self>) {
-        let env = Env::seeded(1);
-        let (cloud, has_listed_last_files) = (Cloud::in_memory(env.clone()), false.into());
-        let bucket = Arc::new(Self { env: env.clone(), cloud, stores, has_listed_last_files });
-        (Rig::start(env.clone(), Storage::new(env, bucket.clone())).await, bucket)
-    }
-
-    /// The last come first.
-    fn manifests(&self, prefix: &str) -> impl Iterator<Item = String> {
-        let stores =
-            if ["manifests", "manifests/many"].contains(&prefix) { self.stores } else { 0 };
-        (0..stores).rev().map(|store| format!("manifests/many/{store:0249}/0"))
-    }
+    partition: String,
+    was_listed: AtomicBool,
 }
 
 #[async_trait::async_trait]
-impl Bucket for Crowded {
+impl Bucket for Watched {
     async fn get(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error> {
-        let Some(name) = path.strip_prefix("manifests/").filter(|it| it.starts_with("large/"))
-        else {
-            return self.cloud.get(path, unless).await;
-        };
-        let bytes = manifest(name, 2000, 64).into();
-        self.env.sleep(Duration::from_millis(200)).await;
-        Ok(Object { bytes, tag: Tag::default() })
-    }
-
-    async fn get_within(
-        &self,
-        path: &str,
-        max_bytes: u64,
-    ) -> Result<Result<Object, TooLarge>, Error> {
-        match path.starts_with("manifests/large/") {
-            true => self.get(path, None).await.map(Ok),
-            false => self.cloud.get_within(path, max_bytes).await,
-        }
+        self.cloud.get(path, unless).await
     }
 
     async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
@@ -103,21 +68,33 @@ impl Bucket for Crowded {
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
-        if prefix.contains(&format!("many/{:0249}/", self.stores.saturating_sub(1))) {
-            self.has_listed_last_files.store(true, Relaxed);
-        }
-        let listed = self.manifests(prefix).map(|path| Listed { path, size_bytes: 0, etag: None });
-        Ok(self.cloud.list(prefix).await?.into_iter().chain(listed).collect())
-    }
-
-    async fn walk(&self, prefix: &str, visit: Visitor) -> Result<(), Error> {
-        self.manifests(prefix).for_each(|path| visit(&path));
-        self.cloud.walk(prefix, visit).await
+        self.was_listed.fetch_or(prefix.ends_with(&self.partition), Relaxed);
+        self.cloud.list(prefix).await
     }
 
     async fn delete(&self, paths: &[String]) -> Result<(), Error> {
         self.cloud.delete(paths).await
     }
+}
+
+/// Each of these partitions has that many files. The last is watched.
+async fn start_with(names: &[String], files: u64, key_bytes: usize) -> (Rig, Arc<Watched>) {
+    let (env, partition) = (Env::seeded(1), names[names.len() - 1].clone());
+    let cloud = Cloud::in_memory(env.clone());
+    let bucket = Arc::new(Watched { cloud, partition, was_listed: false.into() });
+    let storage = Storage::new(env.clone(), bucket.clone());
+    plant(&env, &storage, names.iter().map(|it| (it.clone(), manifest(it, files, key_bytes))))
+        .await;
+    (Rig::start(env, storage).await, bucket)
+}
+
+async fn with_job(job: &str, tasks: u32, files: u64, key_bytes: usize) -> Rig {
+    let names = Vec::from_iter((0..tasks).map(|task| format!("{job}/store/{task}")));
+    start_with(&names, files, key_bytes).await.0
+}
+
+async fn with_stores(count: u32) -> (Rig, Arc<Watched>) {
+    start_with(&Vec::from_iter((0..count).map(|it| format!("many/{it:0249}/0"))), 1, 0).await
 }
 
 fn peek(job: &str) -> request::Body {
@@ -131,7 +108,7 @@ pub(super) fn leave_free(rig: &Rig, bytes: u64) {
 
 #[tokio::test(start_paused = true)]
 async fn many_peeks_read_a_few_manifests_at_a_time_and_let_another_job_pass() {
-    let (rig, _) = Crowded::start(0).await;
+    let rig = with_job("large", 1, 2000, 64).await;
     let other = async {
         rig.env.sleep(Duration::from_secs(1)).await;
         let reply = rig.env.timeout(Duration::from_secs(1), rig.call(peek("job"))).await;
@@ -144,7 +121,7 @@ async fn many_peeks_read_a_few_manifests_at_a_time_and_let_another_job_pass() {
 
 #[tokio::test(start_paused = true)]
 async fn reads_of_many_large_partitions_load_only_those_that_there_is_memory_for() {
-    let (rig, _) = Crowded::start(0).await;
+    let rig = with_job("large", 100, 2000, 64).await;
     let read = async |task| {
         let stores =
             vec![wire::StoreRead { store: "store".into(), incarnation: 1, ..Default::default() }];
@@ -158,19 +135,9 @@ async fn reads_of_many_large_partitions_load_only_those_that_there_is_memory_for
     expect_within(3, join_all(reads)).await;
 }
 
-/// Gives that many partitions of the job `keys` that many files, whose keys are of the largest size.
-async fn with_long_keys(partitions: u32, files: u64) -> Rig {
-    let (rig, bucket) = Crowded::start(0).await;
-    for name in (0..partitions).map(|task| format!("keys/store/{task}")) {
-        let bytes = manifest(&name, files, MAX_KEY_BYTES).into();
-        bucket.put(&format!("manifests/{name}"), bytes, Condition::None).await.unwrap();
-    }
-    rig
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_partition_of_few_files_with_long_keys_needs_room_to_be_loaded() {
-    let rig = with_long_keys(2, 60).await;
+    let rig = with_job("keys", 2, 60, MAX_KEY_BYTES).await;
     let read = async |task| {
         let stores =
             vec![wire::StoreRead { store: "store".into(), incarnation: 1, ..Default::default() }];
@@ -182,21 +149,10 @@ async fn a_partition_of_few_files_with_long_keys_needs_room_to_be_loaded() {
     assert_eq!(read(1).await, Some(Reason::Busy));
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_manifest_that_is_larger_than_expected_is_fetched_only_if_there_is_room() {
-    let rig = with_long_keys(1, 120).await;
-    assert!(rig.description(peek("keys")).await.unwrap().exists);
-    leave_free(&rig, 1 << 20);
-    let call = async { assert_eq!(reason(rig.call(peek("keys")).await), Some(Reason::Busy)) };
-    expect_within(1, call).await;
-}
-
 /// Each entry takes ten times as much once it is decoded.
 #[tokio::test(start_paused = true)]
 async fn a_manifest_that_has_been_fetched_is_decoded_only_if_there_is_room() {
-    let (rig, bucket) = Crowded::start(0).await;
-    let bytes = manifest("dense/store/0", 30_000, 0).into();
-    bucket.put("manifests/dense/store/0", bytes, Condition::None).await.unwrap();
+    let rig = with_job("dense", 1, 30_000, 0).await;
     assert!(rig.description(peek("dense")).await.unwrap().exists);
     leave_free(&rig, 1 << 20);
     expect_within(1, rig.call(peek("dense"))).await;
@@ -214,7 +170,7 @@ async fn a_manifest_update_of_few_files_or_of_huge_keys_needs_room_too() {
 
 #[tokio::test(start_paused = true)]
 async fn a_list_of_too_many_stores_is_refused_without_being_kept() {
-    let (rig, _) = Crowded::start(50_000).await;
+    let (rig, _) = with_stores(50_000).await;
     rig.open(1, 0).await;
     let list =
         async |job: &str| rig.call(request::Body::List(wire::List { job: job.into() })).await;
@@ -226,19 +182,16 @@ async fn a_list_of_too_many_stores_is_refused_without_being_kept() {
 
 #[tokio::test(start_paused = true)]
 async fn the_scan_for_orphans_goes_through_very_many_stores_a_part_at_a_time() {
-    let (rig, bucket) = Crowded::start(10_000).await;
+    let (rig, bucket) = with_stores(10_000).await;
     expect_within(2, rig.env.sleep(Duration::from_secs(20))).await;
-    assert!(bucket.has_listed_last_files.load(Relaxed));
+    assert!(bucket.was_listed.load(Relaxed));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_manifest_of_a_later_format_is_replaced_neither_by_a_drop_nor_by_its_spare() {
-    let (rig, path) = (Rig::new().await, "manifests/job/store/0");
-    rig.open(1, 0).await;
-    let later = Bytes::from(checksummed(vec![8, 99], b"mani"));
-    rig.storage.put(path, later.clone()).await.unwrap();
-    let rig = rig.crash().await;
+async fn a_manifest_of_a_later_format_is_not_replaced_by_a_drop() {
+    let later = checksummed(vec![8, 99], b"mani");
+    let rig = Rig::new().await.crash_and_plant(&later).await;
     let drop = wire::DropStore { partition: partition(), ..Default::default() };
     assert_eq!(reason(rig.call(request::Body::DropStore(drop)).await), Some(Reason::OldFormat));
-    assert_eq!(rig.storage.get(path).await.unwrap().bytes, later);
+    assert_eq!(rig.manifest().await, later);
 }

@@ -10,21 +10,17 @@ use tidemark_node::{Config, Node};
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{PartitionId, Reason, Record, RecordsBuilder, Timestamp};
 use tidemark_rpc::Service;
-use tidemark_storage::{Cloud, Storage};
+use tidemark_storage::Storage;
 
 use super::allocations::expect_within;
 use super::manifests::{checksummed, field, leave_free, manifest};
+use crate::bucket::{empty_storage, plant};
 use crate::{NoNetwork, Rig, partition, reason, segment};
 
 /// Writes then stop at about 900 files, and loads at about 1,200.
 pub(super) const SMALL_LIMIT_BYTES: u64 = 2 << 20;
 /// More than any segment of [`changes`] has records.
 const SEGMENT_OFFSETS: u64 = 1000;
-
-pub(super) fn empty_storage() -> (Env, Storage) {
-    let env = Env::seeded(1);
-    (env.clone(), Storage::new(env.clone(), Arc::new(Cloud::in_memory(env))))
-}
 
 /// A node that writes tiny files.
 pub(super) async fn start((env, storage): (Env, Storage), address: &str, limit_bytes: u64) -> Rig {
@@ -298,7 +294,7 @@ async fn a_job_that_has_all_the_files_it_may_leaves_room_for_one_of_many_partiti
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_partition_that_is_too_large_to_load_is_dropped_and_no_late_copy_drops_its_backup() {
+async fn a_partition_that_is_too_large_to_load_is_dropped() {
     let rig = start_and_open(SMALL_LIMIT_BYTES).await;
     fill_with_rows(&rig).await;
     drop((rig.node, rig.session));
@@ -317,7 +313,6 @@ async fn a_partition_that_is_too_large_to_load_is_dropped_and_no_late_copy_drops
     };
     let send = async |rig: &Rig, drop| reason(rig.call(request::Body::DropStore(drop)).await);
     let rig = restart((rig.env, rig.storage)).await;
-    let backup = rig.storage.get("manifests/job/store/0").await.unwrap().bytes;
     let first = named(&rig).await;
     for other in [
         wire::DropStore { incarnation: 2, ..first.clone() },
@@ -326,45 +321,61 @@ async fn a_partition_that_is_too_large_to_load_is_dropped_and_no_late_copy_drops
     ] {
         assert_eq!(send(&rig, other).await, Some(Reason::Busy));
     }
-    assert_eq!(send(&rig, first.clone()).await, None);
+    assert_eq!(send(&rig, first).await, None);
     assert!(!rig.describe().await.unwrap().exists);
-
-    drop((rig.node, rig.session));
-    rig.storage.put("manifests/job/store/0", backup).await.unwrap();
-    let rig = restart((rig.env, rig.storage)).await;
-    assert_eq!(send(&rig, first).await, Some(Reason::Busy));
-    assert_eq!(send(&rig, named(&rig).await).await, None);
     assert_eq!(rig.append(rows_at(0)).await, Some(Reason::Fenced));
     assert_eq!(rig.open(2, 0).await.applied, 0);
     wait(&rig, 3600).await;
     assert_eq!(rig.storage.list("files").await.unwrap().len(), 0);
+    let bundles = rig.storage.list("bundles").await.unwrap();
+    assert!(bundles.iter().map(|it| it.size_bytes).sum::<u64>() < 100_000, "{bundles:?}");
 }
 
 #[tokio::test(start_paused = true)]
-async fn readers_load_no_more_files_than_the_limit_whether_at_first_or_by_a_refresh() {
-    let rig = start_and_open(SMALL_LIMIT_BYTES).await;
-    let put = async |task: u32, files| {
-        let name = format!("large/store/{task}");
-        let bytes = manifest(&name, files, 8).into();
-        rig.storage.put(&format!("manifests/{name}"), bytes).await.unwrap();
-    };
-    for (task, files, refusal) in [(0, 1, None), (1, 1000, None), (2, 1000, Some(Reason::Busy))] {
-        put(task, files).await;
+async fn readers_load_no_more_files_than_the_limit() {
+    let ((env, storage), cases) =
+        (empty_storage(), [(0, 1, None), (1, 1000, None), (2, 1000, Some(Reason::Busy))]);
+    let named = cases.map(|(task, files, _)| (format!("large/store/{task}"), files));
+    plant(&env, &storage, named.map(|(name, files)| (name.clone(), manifest(&name, files, 8))))
+        .await;
+    let rig = start((env, storage), "node", SMALL_LIMIT_BYTES).await;
+    wait(&rig, 10).await;
+    for (task, _, refusal) in cases {
         assert_eq!(read(&rig, "large", task, 0).await, refusal);
     }
-    put(0, 1000).await;
-    assert_eq!(read(&rig, "large", 0, 1).await, Some(Reason::Busy));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_standby_gives_the_room_of_its_files_to_a_primary() {
+async fn nor_by_a_refresh() {
+    let (rig, other, task) = beside_a_larger_primary().await;
+    let partition = Some(PartitionId::new("large", "store", task).unwrap().to_wire());
+    open_with(&other, wire::Open { partition: partition.clone(), ..Default::default() }).await;
+    for index in 0..70 {
+        assert!(
+            is_taken(&other, wire::Append { partition: partition.clone(), ..rows_at(index) }).await
+        );
+        if index == 0 {
+            assert_eq!(read(&rig, "large", task, SEGMENT_OFFSETS).await, None);
+        }
+    }
+    assert_eq!(read(&rig, "large", task, 70 * SEGMENT_OFFSETS).await, Some(Reason::Busy));
+}
+
+/// A node, another without a limit, and a task of the job `large` of which the latter is the primary.
+async fn beside_a_larger_primary() -> (Rig, Rig, u32) {
     let rig = start_and_open(SMALL_LIMIT_BYTES).await;
-    let _other = start((rig.env.clone(), rig.storage.clone()), "other", u64::MAX).await;
+    let other = start((rig.env.clone(), rig.storage.clone()), "other", u64::MAX).await;
     wait(&rig, 30).await;
     let mut task = 0;
     while is_primary(&rig, task).await {
         task += 1;
     }
+    (rig, other, task)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_gives_the_room_of_its_files_to_a_primary() {
+    let (rig, _other, task) = beside_a_larger_primary().await;
     let follow = async |files| {
         let update = field(1, manifest(&format!("large/store/{task}"), files, 8));
         let partition = Some(PartitionId::new("large", "store", task).unwrap().to_wire());

@@ -148,7 +148,7 @@ impl Store {
         let files = MemoryCache::new(1 << 30);
         let disk = SlowDisk { env: env.clone(), files, latency_ms, batches, side_by_side };
         let (disk, mut config) = (Arc::new(disk), Config::new("node".into()));
-        config.tree.memory_bytes = MEMORY_BYTES;
+        (config.tree.memory_bytes, config.tree.piece_bytes) = (MEMORY_BYTES, 0);
         let (ledger, network) = (config.tree.ledger.clone(), Arc::new(NoNetwork));
         let cache = has_disk.then(|| disk.clone() as Arc<dyn FileCache>);
         let node = Node::start(env.clone(), storage.clone(), cache, network, config).await.unwrap();

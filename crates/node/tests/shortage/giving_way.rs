@@ -6,6 +6,7 @@ use tidemark_protocol::Incarnation;
 use tidemark_tree::{Forest, PartitionMeta};
 
 use super::*;
+use crate::bucket::empty_storage;
 use crate::reads::allocations::expect_within;
 
 const TASKS: u32 = 200;
@@ -13,7 +14,6 @@ const TASKS: u32 = 200;
 /// Nothing measures the ledger, so a test fills it by hand.
 struct Crowded {
     env: Env,
-    storage: Storage,
     node: Arc<Node>,
     ledger: MemoryLedger,
 }
@@ -24,9 +24,24 @@ impl Crowded {
         Self::start_in(MemoryLedger::new(4 << 20, 0), TASKS).await
     }
 
+    /// The bucket also has these stores of `job`, which the node has not loaded.
+    async fn with_unloaded(job: &str, stores: &[&str], tasks: u32) -> Self {
+        let (env, storage) = empty_storage();
+        let forest = Forest::new(env.clone(), storage.clone(), None, Default::default());
+        for store in stores {
+            let tree = forest.tree(PartitionId::new(job, store, 0).unwrap());
+            let meta = PartitionMeta { incarnation: Incarnation(1), ..Default::default() };
+            tree.claim(&|| true).await.unwrap().publish(Vec::new(), meta).await.unwrap();
+        }
+        drop(forest);
+        Self::start_on((env, storage), MemoryLedger::new(4 << 20, 0), tasks).await
+    }
+
     async fn start_in(ledger: MemoryLedger, tasks: u32) -> Self {
-        let env = Env::seeded(1);
-        let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())));
+        Self::start_on(empty_storage(), ledger, tasks).await
+    }
+
+    async fn start_on((env, storage): (Env, Storage), ledger: MemoryLedger, tasks: u32) -> Self {
         let mut config = Config::new("node".into());
         (config.tree.ledger, config.tree.memory_bytes) = (ledger.clone(), 16 << 20);
         let node =
@@ -38,7 +53,7 @@ impl Crowded {
             }
         }
         env.sleep(Duration::from_secs(30)).await;
-        Self { env, storage, node, ledger }
+        Self { env, node, ledger }
     }
 
     /// As an external reader, who waits for an offset that never comes.
@@ -60,15 +75,6 @@ impl Crowded {
         let partition = Some(PartitionId::new(job, "store", task).unwrap().to_wire());
         let append = wire::Append { partition, flush, ..segment(1, start, start + 1, &["a"], 1) };
         reason(self.node.session().answer(request::Body::Append(append)).await)
-    }
-
-    /// Makes a store in the bucket that the node has not loaded.
-    async fn make_elsewhere(&self, job: &str, store: &str) {
-        let partition = PartitionId::new(job, store, 0).unwrap();
-        let (storage, config) = (self.storage.clone(), Default::default());
-        let tree = Forest::new(self.env.clone(), storage, None, config).tree(partition);
-        let meta = PartitionMeta { incarnation: Incarnation(1), ..Default::default() };
-        tree.claim(&|| true).await.unwrap().publish(Vec::new(), meta).await.unwrap();
     }
 
     /// Each claim raises one.
@@ -134,8 +140,7 @@ async fn asking_a_full_node_about_one_absent_store_evicts_no_other_job() {
 
 #[tokio::test(start_paused = true)]
 async fn a_reader_of_a_store_that_exists_has_a_larger_job_give_way() {
-    let crowded = Crowded::start().await;
-    crowded.make_elsewhere("other", "store").await;
+    let crowded = Crowded::with_unloaded("other", &["store"], TASKS).await;
     crowded.fill_memory();
     assert_eq!(crowded.read("other", 0).await, Some(Reason::Busy));
     crowded.env.sleep(Duration::from_secs(10)).await;
@@ -162,8 +167,7 @@ async fn names_of_many_jobs_that_do_not_exist_are_the_first_to_give_way() {
 #[tokio::test(start_paused = true)]
 async fn a_job_cannot_keep_its_room_by_reads_that_wait() {
     for is_owner in [false, true] {
-        let crowded = Crowded::start().await;
-        crowded.make_elsewhere("other", "store").await;
+        let crowded = Crowded::with_unloaded("other", &["store"], TASKS).await;
         let reads = (0..TASKS).map(|task| crowded.read("job", task));
         let _waiting = crowded.env.spawn(join_all(reads));
         crowded.env.sleep(Duration::from_secs(1)).await;
@@ -252,10 +256,9 @@ async fn replicas_fill_the_holes_of_evicted_ones_though_no_memory_was_freed() {
 
 #[tokio::test(start_paused = true)]
 async fn an_owner_reads_two_stores_from_a_node_that_has_room_to_load_one_at_a_time() {
-    let crowded = Crowded::start_in(MemoryLedger::new(4 << 20, 0), 0).await;
+    let crowded = Crowded::with_unloaded("job", &["first", "second"], 0).await;
     let mut stores = Vec::new();
     for store in ["first", "second"] {
-        crowded.make_elsewhere("job", store).await;
         stores.push(wire::StoreRead { store: store.into(), incarnation: 1, ..Default::default() });
     }
     crowded.fill_memory();
@@ -279,7 +282,7 @@ async fn a_node_keeps_only_so_many_replicas_and_another_job_gets_its_share_of_th
     let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())));
     let config = Config { max_replicas: 256, ..Config::new("node".into()) };
     let node = Node::start(env.clone(), storage.clone(), None, Arc::new(NoNetwork), config).await;
-    let rig = Crowded { env, storage, node: Arc::new(node.unwrap()), ledger: Default::default() };
+    let rig = Crowded { env, node: Arc::new(node.unwrap()), ledger: Default::default() };
     rig.env.sleep(Duration::from_secs(10)).await;
     for task in 0..300 {
         assert_eq!(rig.open("job", task).await, (task >= 256 + 16).then_some(Reason::Busy));
@@ -298,7 +301,7 @@ async fn a_node_keeps_fewer_replicas_whose_names_are_long() {
     let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())));
     let config = Config { max_replicas: 256, ..Config::new("node".into()) };
     let node = Node::start(env.clone(), storage.clone(), None, Arc::new(NoNetwork), config).await;
-    let rig = Crowded { env, storage, node: Arc::new(node.unwrap()), ledger: Default::default() };
+    let rig = Crowded { env, node: Arc::new(node.unwrap()), ledger: Default::default() };
     rig.env.sleep(Duration::from_secs(10)).await;
     for task in 0..300 {
         let refusal = rig.open(&"j".repeat(249), task).await;

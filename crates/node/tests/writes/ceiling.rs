@@ -29,7 +29,7 @@ impl Bucket for StuckManifests {
     }
 
     async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
-        if self.0.load(Relaxed) && path.starts_with("manifests") {
+        if self.0.load(Relaxed) && path.starts_with("bundles") {
             return Err(Error::Unavailable("stuck".into()));
         }
         self.1.put(path, bytes, condition).await

@@ -11,7 +11,7 @@ use tidemark_protocol::wire::{self, request};
 use tidemark_storage::Storage;
 
 use super::shared_link::SharedLink;
-use crate::{Rig, segment};
+use crate::{Rig, segment, small_config};
 
 async fn open(rig: &Rig, task: u32) -> Option<wire::Partition> {
     let partition = Some(PartitionId::new("job", "store", task).unwrap().to_wire());
@@ -27,7 +27,8 @@ async fn flushes_start_earlier_when_they_are_slow_so_that_few_segments_are_refus
     const SEGMENTS: u32 = 300;
     let env = &Env::seeded(1);
     let link = SharedLink::new(env, 1 << 30);
-    let rig = Rig::start(env.clone(), Storage::new(env.clone(), link.clone())).await;
+    let storage = Storage::new(env.clone(), link.clone());
+    let rig = Rig::start_as(small_config(4 << 20), env.clone(), storage, None).await;
     link.latency_ms.store(500, Relaxed);
     let refusals = async |task| {
         let partition = open(&rig, task).await;

@@ -15,7 +15,6 @@ pub struct FaultyFiles {
     cloud: Cloud,
     pub read_delay: Duration,
     pub upload_delay: Duration,
-    /// Once a partition exists.
     pub fails_listings: bool,
 }
 
@@ -26,7 +25,9 @@ impl Bucket for FaultyFiles {
     }
 
     async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
-        self.env.sleep(self.read_delay).await;
+        if path.starts_with("files") {
+            self.env.sleep(self.read_delay).await;
+        }
         self.cloud.get_range(path, range).await
     }
 
@@ -38,10 +39,7 @@ impl Bucket for FaultyFiles {
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
-        if self.fails_listings
-            && prefix.starts_with("files")
-            && !self.cloud.list("fences").await?.is_empty()
-        {
+        if self.fails_listings && prefix.starts_with("files") {
             return Err(Error::Unavailable("listings fail".into()));
         }
         self.cloud.list(prefix).await

@@ -56,10 +56,7 @@ async fn a_partition_whose_manifest_is_missing_is_listed() {
     let rig = Rig::new().await;
     rig.append(segment(rig.open(1, 0).await.epoch, 0, 1, &["a"], 1)).await;
     rig.open(2, 1).await;
-    rig.storage
-        .delete(&["spares/job/store/0".into(), "manifests/job/store/0".into()])
-        .await
-        .unwrap();
+    let rig = rig.crash_and_plant(b"").await;
     let stores =
         vec![wire::ListedStore { job: "job".into(), store: "store".into(), tasks: vec![0] }];
     let listed = rig.call(request::Body::List(wire::List::default())).await;

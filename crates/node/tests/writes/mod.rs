@@ -1,6 +1,7 @@
 //! Opens, segments and flushes, while nodes, disks and storage fail.
 
 mod ceiling;
+mod damaged_bundles;
 mod early_flushes;
 mod families;
 mod faulty_files;
@@ -15,5 +16,4 @@ mod restores;
 mod shared_link;
 mod snapshot_copies;
 mod snapshots;
-mod spares;
 mod stripes;

@@ -184,23 +184,23 @@ async fn a_node_founds_a_cluster_and_serves_when_each_request_takes_a_second_and
     assert!(rig.open(1, 0).await.exists);
 }
 
-/// The uploads stand for the flushes of other partitions, whose owners write more than the link carries.
+/// The uploads stand for the flushes of another job, whose owners write more than the link carries.
 #[tokio::test(start_paused = true)]
-async fn a_manifest_is_swapped_at_once_however_many_small_uploads_wait() {
+async fn an_open_is_committed_at_once_however_many_small_uploads_wait() {
     let env = Env::seeded(1);
     let storage = Storage::new(env.clone(), SharedLink::new(&env, 1_000_000));
-    let _node = Rig::start(env.clone(), storage.clone()).await;
+    let rig = Rig::start(env.clone(), storage.clone()).await;
     let (storage, bytes) = (storage.with_limiter(), Bytes::from(vec![0; 1_000_000]));
     let upload = async |_| loop {
         _ = storage.put("file", bytes.clone()).await;
     };
-    let swap = async {
+    let open = async {
         env.sleep(Duration::from_secs(60)).await;
-        env.timeout(Duration::from_secs(3), storage.swap("manifest", None, "claim".into())).await
+        env.timeout(Duration::from_secs(3), rig.open(1, 0)).await
     };
     tokio::select! {
         biased;
-        swapped = swap => assert!(swapped.is_ok_and(|it| it.is_ok()), "a claim would time out"),
+        opened = open => assert!(opened.is_ok(), "its bundle waits behind the uploads"),
         _ = join_all((0..100).map(upload)) => unreachable!("they never end"),
     }
 }
@@ -242,28 +242,6 @@ async fn a_partition_is_claimed_however_long_its_folder_takes_to_list() {
     }
 }
 
-/// Without a fence, a claim copies the last flush as it does after a restore. That takes the link minutes.
-#[tokio::test(start_paused = true)]
-async fn the_copies_for_a_claim_go_on_while_its_caller_pauses() {
-    let env = Env::seeded(1);
-    let link = SharedLink::new(&env, 1 << 30);
-    let rig = Rig::start(env.clone(), Storage::new(env.clone(), link.clone())).await;
-    rig.open(1, 0).await;
-    assert_eq!(rig.append(random_row(&env, 0, 0..1, 1 << 20)).await, None);
-    rig.open(2, 1).await;
-    drop(rig.node);
-    rig.storage.delete(&["fences/job/store/0".into()]).await.unwrap();
-    link.bytes_per_s.store(30_000, Relaxed);
-    let rig = Rig::start(env.clone(), rig.storage).await;
-    for _ in 0..20 {
-        if let Ok(description) = rig.describe().await {
-            return assert_eq!(description.durable, 1);
-        }
-        env.sleep(Duration::from_secs(30)).await;
-    }
-    panic!("no claim ends");
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_drop_that_is_refused_after_it_has_begun_is_in_doubt() {
     let env = Env::seeded(1);
@@ -283,8 +261,7 @@ async fn so_is_that_of_a_corrupt_manifest() {
     let env = Env::seeded(1);
     let link = SharedLink::new(&env, 100_000);
     let rig = Rig::start(env.clone(), Storage::new(env.clone(), link.clone())).await;
-    rig.storage.put("manifests/job/store/0", "corrupt".into()).await.unwrap();
-    let rig = rig.crash().await;
+    let rig = rig.crash_and_plant(b"corrupt").await;
     link.is_down.store(true, Relaxed);
     let drop = wire::DropStore { partition: partition(), ..Default::default() };
     assert!(rig.call(request::Body::DropStore(drop)).await.unwrap_err().in_doubt);

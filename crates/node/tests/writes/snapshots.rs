@@ -12,7 +12,6 @@ use tidemark_storage::{Cloud, Storage};
 use crate::{Rig, SlowManifests, keys, partition, reason, segment};
 
 pub(super) const EMPTY: Start = Start::Empty(wire::Done {});
-pub(super) const MANIFEST: &str = "manifests/job/store/0";
 
 /// An owner without a log, which counts its own offsets.
 pub(super) struct Owner<'a> {
@@ -241,10 +240,10 @@ async fn a_release_goes_with_the_next_flush_or_within_a_minute() {
     owner.snapshot("b", 1, 2).await;
     assert_eq!(rig.stored_ids().await, [2]);
 
-    let manifest = rig.storage.get(MANIFEST).await.unwrap();
+    let manifest = rig.manifest().await;
     rig.release(1, true).await;
     rig.sleep(120).await;
-    assert_eq!(rig.storage.get(MANIFEST).await.unwrap(), manifest, "it was written for nothing");
+    assert_eq!(rig.manifest().await, manifest, "it was written for nothing");
     rig.release(2, false).await;
     rig.sleep(60).await;
     assert_eq!(rig.stored_ids().await, [0; 0]);

@@ -36,7 +36,7 @@ async fn write(rig: &Rig, next: &mut u64, time: Duration) -> Option<u64> {
     durable
 }
 
-/// The bucket may have the lease, the placement, the manifest, the fence, or only files. Its requests fail, or
+/// The bucket may have the lease, the placement, a seal, or only bundles and files. Its requests fail, or
 /// hang for good.
 #[tokio::test(start_paused = true)]
 async fn nothing_is_lost_while_one_bucket_is_cut_off_and_writes_go_on_afterwards() {

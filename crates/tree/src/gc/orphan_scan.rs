@@ -78,7 +78,7 @@ async fn scan_after_claim(manifest: Arc<ManifestWriter>, mut interval: Duration)
 }
 
 /// Returns false if it could not scan, since it is unknown what the manifest names.
-pub async fn scan_for_orphans(manifest: &ManifestWriter) -> bool {
+pub async fn scan_for_orphans(manifest: &Arc<ManifestWriter>) -> bool {
     let (io, mut is_done) = (&manifest.io, false);
     // Taken before the listing, so that all of them had been uploaded by then.
     let before = manifest.version().to_manifest();
@@ -95,7 +95,17 @@ pub async fn scan_for_orphans(manifest: &ManifestWriter) -> bool {
         manifest.when_settled(delete).await;
         manifest.give_way_to_later_files(&listed);
     }
+    Box::pin(mark_lost_pieces(manifest)).await;
     is_done
+}
+
+/// No listing shows that a piece is lost. A new primary finds that out as it copies them all.
+async fn mark_lost_pieces(manifest: &Arc<ManifestWriter>) {
+    let (io, bundles) = (&manifest.io, manifest.io.resources.bundles.as_ref());
+    let entry = bundles.and_then(|it| it.at_hand(&io.paths.partition)).unwrap_or_default();
+    for &(file, _) in entry.pieces.iter().filter(|(_, piece)| piece.is_lost()) {
+        let _ = manifest.check_file(&io.paths.file(file.into())).await;
+    }
 }
 
 /// Every later manifest is made of `version`'s live files, of this primary's uploads, which it has open,

@@ -1,6 +1,7 @@
 //! Summaries of manifests and files, for operators. It loads no tree, and shows no key or value.
 
 mod listing;
+mod loss;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use parking_lot::Mutex;
 use tidemark_protocol::{Generation, Name, PartitionId, TaskId, Timestamp, wire};
 
 pub use self::listing::{StoredPartition, describe, find_damaged_file};
+pub use self::loss::{lost_manifest, partitions_with_objects};
 use crate::constants::{LISTED_BYTES, PARTITION_LIST_BYTES};
 use crate::error::Error;
 use crate::format::{

@@ -113,9 +113,12 @@ impl ManifestStore for Bundled {
             Scope::Job(job) => (job, None),
             Scope::Slots(slots) => (None, slots),
         };
-        let all = self.0.partitions(slots).await?.into_iter();
-        all.filter(|id| job.is_none_or(|job| id.task.job == *job)).for_each(&*visit);
-        Ok(())
+        let visit = |id: &PartitionId| {
+            if job.is_none_or(|job| id.task.job == *job) {
+                visit(id.clone());
+            }
+        };
+        Ok(self.0.partitions(slots, visit).await?)
     }
 
     async fn fetch_fence(&self, io: &PartitionIo) -> Result<Fence, Error> {

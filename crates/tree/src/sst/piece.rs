@@ -86,8 +86,10 @@ impl Sst {
             }
             let entry = bundles.read(&self.io.paths.partition).await?.entry;
             let named = entry.and_then(|it| it.piece(self.meta.id().into()).cloned());
-            let moved =
-                named.filter(|it| it.place() != tried).ok_or_else(|| Error::missing(&self.path))?;
+            let moved = named.ok_or_else(|| Error::missing(&self.path))?;
+            if moved.place() == tried {
+                return Err(self.corrupt("neither copy of its bundle has it sound"));
+            }
             self.set_piece(piece.insert(moved).clone());
         }
     }

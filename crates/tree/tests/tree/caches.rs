@@ -233,7 +233,7 @@ async fn a_run_that_was_written_ahead_is_not_written_or_read_again_and_updates_c
         let row = writer.view().unwrap().get(&key(number)).await.unwrap();
         assert_eq!(row.unwrap().value, value(expected));
     }
-    assert_eq!((node.requests() - before, node.metric("row_hits")), (1, 2));
+    assert_eq!((node.requests() - before, node.metric("row_hits")), (0, 2));
 }
 
 #[tokio::test(start_paused = true)]
@@ -372,7 +372,7 @@ async fn the_disk_cache_fills_by_itself_and_serves_after_a_restart() {
     let node = world.node(&Config::default(), Some(disk.clone()));
     let view = node.refresh().await;
     assert_eq!(all_rows(&view).await.unwrap().len(), 1000);
-    assert_eq!(node.requests(), 1);
+    assert_eq!(node.requests(), 0);
 
     world.settle().await;
     disk.files().clear();
@@ -439,18 +439,4 @@ async fn indexes_that_do_not_fit_are_evicted_and_loaded_again() {
         );
     }
     assert!(node.metric("index_filter_evictions") > 0);
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_retries_of_a_claims_gets_keep_to_the_budget() {
-    let world = World::new(1);
-    let node = world.node(&Config { gets_per_s: 1, ..Config::default() }, None);
-    node.set_down(true);
-    let claims = async {
-        loop {
-            assert!(node.tree.claim(&|| true).await.is_err());
-        }
-    };
-    _ = world.env.timeout(Duration::from_secs(20), claims).await;
-    assert!(node.requests() <= 22, "{} GETs in 20 s", node.requests());
 }

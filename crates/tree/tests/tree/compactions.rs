@@ -163,7 +163,7 @@ async fn beside_a_disk_a_flush_merges_the_small_runs_that_are_due_in_its_own_com
             _ => put(&writer, (number % 7..1000).step_by(7)).await.unwrap(),
         }
         assert_eq!(node.metric("compaction_debt_bytes"), 0);
-        assert!(node.metric("max_runs") <= 8 && node.requests() - requests <= 2);
+        assert!(node.metric("max_runs") <= 8 && node.requests() - requests <= 1);
     }
     assert!(node.metric("compacted_bytes") > 0);
     let rows = all_rows(&writer.view().unwrap()).await.unwrap();

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use crc_fast::crc32_iscsi;
 use tidemark_protocol::{Generation, Incarnation, PartitionId, Settings, Timestamp};
 use tidemark_storage::Bucket;
-use tidemark_tree::{Config, Error, PartitionMeta, Writer};
+use tidemark_tree::{Config, Error, PartitionMeta, Writer, lost_manifest};
 
-use crate::world::{Disk, LATENCY, MANIFEST, World, all_rows, head, key, put, records, value};
+use crate::world::{Disk, MANIFEST, World, all_rows, head, key, partition, put, records, value};
 
 fn names<T>(result: &Result<T, Error>, path: &str) -> bool {
     matches!(result, Err(Error::Corrupt { object, .. }) if object == path)
@@ -64,18 +64,21 @@ async fn no_corruption_of_a_manifest_or_a_manifest_update_goes_unnoticed() {
     }
     let other = node.forest.tree(PartitionId::new("job", "store", 2).unwrap());
     assert!(matches!(other.follow(manifest_update.bytes).await, Err(Error::Corrupt { .. })));
-    for bytes in spoilt(&world.read(MANIFEST).await) {
-        world.write(MANIFEST, bytes).await;
+    assert!(node.tree.view().is_none());
+    for bytes in spoilt(&world.manifest().await) {
+        let world = World::new(1);
+        world.plant(bytes).await;
+        let node = world.node(&Config::default(), None);
         assert!(names(&node.tree.refresh().await, MANIFEST));
         assert!(names(&node.tree.claim(&|| true).await, MANIFEST));
+        assert!(node.tree.view().is_none());
     }
-    assert!(node.tree.view().is_none());
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_tree_that_lost_its_manifest_is_corrupt_until_it_is_dropped() {
     let (world, _) = one_file(6).await;
-    world.cloud.delete(&[MANIFEST.into()]).await.unwrap();
+    world.plant(lost_manifest(&partition(), None)).await;
     let node = world.node(&Config::default(), None);
     assert!(names(&node.tree.refresh().await, MANIFEST));
     assert!(names(&node.tree.claim(&|| true).await, MANIFEST));
@@ -114,28 +117,6 @@ async fn a_file_that_a_compaction_replaced_is_outdated_and_not_corrupt() {
     world.settle().await;
     assert_eq!(old.get(&key(3)).await, Err(Error::Outdated));
     assert_eq!(all_rows(&reader.tree.view().unwrap()).await.unwrap().len(), 14);
-}
-
-/// The read misses the file, and then finds a manifest that names it.
-#[tokio::test(start_paused = true)]
-async fn a_file_that_is_put_back_with_its_manifest_during_a_read_is_not_corrupt() {
-    let (world, path) = one_file(6).await;
-    let (file, manifest) = (world.read(&path).await, world.read(MANIFEST).await);
-    let reader = world.node(&Config::default(), None);
-    let old = reader.refresh().await;
-    let writer = world.node(&Config::default(), None).claim().await;
-    for number in (0..9).cycle().take(27) {
-        put(&writer, number..number + 6).await.unwrap();
-    }
-    world.settle().await;
-    let put_back = async {
-        world.env.sleep(LATENCY * 3 / 2).await;
-        world.write(&path, file).await;
-        world.write(MANIFEST, manifest).await;
-    };
-    let (verified, ()) = tokio::join!(biased; old.verify(), put_back);
-    assert!(old.verify().await.is_ok());
-    assert!(!names(&verified, &path), "a sound file is called corrupt");
 }
 
 #[tokio::test(start_paused = true)]
@@ -218,7 +199,7 @@ async fn a_manifest_that_gives_open_files_each_others_bounds_is_corrupt() {
     let world = World::new(1);
     let node = world.node(&Config { file_bytes: 2000, ..Config::default() }, None);
     put(&node.claim().await, 0..100).await.unwrap();
-    let (files, mut manifest) = (world.files().await, world.read(MANIFEST).await.to_vec());
+    let (files, mut manifest) = (world.files().await, world.manifest().await.to_vec());
     let seal = u32::from_le_bytes(manifest.split_off(manifest.len() - 4).try_into().unwrap());
     let seed = seal ^ crc32_iscsi(&manifest);
     let [one, other] = [0, 1].map(|file| {
@@ -227,7 +208,7 @@ async fn a_manifest_that_gives_open_files_each_others_bounds_is_corrupt() {
     });
     (0..8).for_each(|byte| manifest.swap(one + byte, other + byte));
     manifest.extend((crc32_iscsi(&manifest) ^ seed).to_le_bytes());
-    world.write(MANIFEST, manifest).await;
+    world.plant(manifest).await;
 
     assert!(world.node(&Config::default(), None).tree.refresh().await.is_ok());
     assert!(names(&node.tree.claim(&|| true).await, MANIFEST));

@@ -302,7 +302,7 @@ async fn a_claim_goes_on_without_files_that_take_too_long() {
     assert!(misses > 0 && took_s < 11.0, "{misses} misses after {took_s} s");
 }
 
-/// New standbys fill just when their node takes over, and would take their share of GETs. Each claim needs four.
+/// New standbys fill just when their node takes over, and would take their share of GETs.
 #[tokio::test(start_paused = true)]
 async fn the_files_of_claims_do_not_queue_behind_the_fills_of_new_standbys() {
     let world = &World::new(1);
@@ -321,6 +321,8 @@ async fn the_files_of_claims_do_not_queue_behind_the_fills_of_new_standbys() {
     for task in 20..28 {
         fills.push((new.tree_of(task), written(small_files.tree_of(task), 4).await));
     }
+    // It has taken the slot over.
+    new.tree_of(99).claim(&|| true).await.unwrap();
     let fill = join_all(fills.iter().map(|(tree, writer)| tree.follow(update(writer))));
     let claims = async {
         world.env.sleep(Duration::from_millis(500)).await;

@@ -10,7 +10,7 @@ use tidemark_protocol::{
 };
 use tidemark_tree::{Config, PartitionMeta, Writer};
 
-use crate::world::{self, MANIFEST, World, all_rows, key, put, records};
+use crate::world::{self, World, all_rows, key, put, records};
 
 fn head() -> PartitionMeta {
     PartitionMeta {
@@ -44,11 +44,11 @@ async fn world_of(fixture: &str) -> World {
     let world = World::new(2);
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(fixture);
     for entry in folder.read_dir().unwrap().map(Result::unwrap) {
-        let path = match entry.file_name().to_str().unwrap() {
-            "manifest" => MANIFEST.into(),
-            name => format!("files/b4f/job/store/1/{name}"),
-        };
-        world.write(&path, std::fs::read(entry.path()).unwrap()).await;
+        let bytes = std::fs::read(entry.path()).unwrap();
+        match entry.file_name().to_str().unwrap() {
+            "manifest" => world.plant(bytes).await,
+            name => world.write(&format!("files/b4f/job/store/1/{name}"), bytes).await,
+        }
     }
     world
 }

@@ -8,7 +8,7 @@ use futures::future::{join, join_all};
 use tidemark_protocol::{Direction, KeyRange, Prefix, Settings, Timestamp};
 use tidemark_tree::{Config, PartitionMeta, Row, Warmth, Writer};
 
-use crate::world::{LATENCY, MANIFEST, Node, Update, World, head, key, put, records, value};
+use crate::world::{LATENCY, Node, Update, World, head, key, put, records, value};
 
 const FLUSH_AGE: Duration = Duration::from_secs(5);
 const ROWS: u64 = 40_000;
@@ -192,7 +192,7 @@ async fn a_read_between_a_slow_commit_and_its_change_of_the_image_does_not_empty
     for _ in 0..2 {
         read(&writer, hot()).await;
     }
-    node.link.state.lock().locked.insert(MANIFEST.into());
+    node.link.state.lock().locked.insert("bundles".into());
     let reads = async {
         world.env.sleep(FLUSH_AGE).await;
         node.link.state.lock().locked.clear();

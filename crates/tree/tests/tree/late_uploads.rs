@@ -43,12 +43,8 @@ async fn an_upload_that_had_to_be_repeated_is_noted_while_its_file_is_live() {
     let writer = node.claim().await;
     put(&writer, 0..10).await.unwrap();
     assert!(node.forest.take_late_puts().is_empty());
-    node.link.state.lock().lost_answers_percent = 100;
-    let mend = async {
-        world.env.sleep(LATENCY * 3 / 2).await;
-        node.link.state.lock().lost_answers_percent = 0;
-    };
-    tokio::join!(biased; put(&writer, 10..20), mend).0.unwrap();
+    node.link.state.lock().lost_uploads = 1;
+    put(&writer, 10..20).await.unwrap();
     assert_eq!(node.forest.take_late_puts().len(), 1);
 }
 
@@ -59,12 +55,8 @@ async fn a_repeated_upload_that_lands_after_the_release_of_its_snapshot_is_delet
     let node = world.node(&config(), None);
     let writer = node.claim().await;
     put(&writer, 0..0).await.unwrap();
-    node.link.state.lock().lost_answers_percent = 100;
-    let mend = async {
-        world.env.sleep(LATENCY * 3 / 2).await;
-        node.link.state.lock().lost_answers_percent = 0;
-    };
-    tokio::join!(biased; put(&writer, 0..10), mend).0.unwrap();
+    node.link.state.lock().lost_uploads = 1;
+    put(&writer, 0..10).await.unwrap();
     let path = world.files().await.remove(0).path;
     let bytes = world.read(&path).await;
     // The scans that flushes bring have got rare.

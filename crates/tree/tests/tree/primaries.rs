@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidemark_protocol::{Settings, Timestamp};
 use tidemark_tree::{Config, Error};
 
-use crate::world::{LATENCY, MANIFEST, World, all_rows, head, numbered, put};
+use crate::world::{LATENCY, World, all_rows, head, numbered, put};
 
 #[tokio::test(start_paused = true)]
 async fn a_claim_without_a_permit_or_without_a_manifest_writes_nothing() {
@@ -13,17 +13,17 @@ async fn a_claim_without_a_permit_or_without_a_manifest_writes_nothing() {
     let (a, b) = (world.node(&Config::default(), None), world.node(&Config::default(), None));
     let (first, second) = (a.claim().await, b.claim().await);
     assert!(first.view().is_none() && a.tree.refresh().await.unwrap().is_none());
-    put(&first, 0..5).await.unwrap();
-    assert_eq!(put(&second, 5..9).await, Err(Error::Superseded));
+    put(&second, 0..5).await.unwrap();
+    assert_eq!(put(&first, 5..9).await, Err(Error::Superseded));
 
-    let manifest = world.read(MANIFEST).await;
-    assert!(matches!(b.tree.claim(&|| false).await, Err(Error::Superseded)));
-    assert_eq!(world.read(MANIFEST).await, manifest);
+    let manifest = world.manifest().await;
+    assert!(matches!(a.tree.claim(&|| false).await, Err(Error::Superseded)));
+    assert_eq!(world.manifest().await, manifest);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_crash_in_the_very_first_flush_leaves_no_corruption() {
-    for steps in 0..8 {
+    for steps in 0..20 {
         let world = World::new(1);
         let writer = world.node(&Config::default(), None).claim().await;
         let _ = world.env.timeout(LATENCY * steps / 2, put(&writer, 0..5)).await;
@@ -134,9 +134,13 @@ async fn a_spill_frees_memory_survives_orphan_scans_and_is_deleted_if_it_is_drop
 async fn refreshes_share_gets_but_not_one_that_had_started() {
     let world = World::new(1);
     put(&world.node(&Config::default(), None).claim().await, 0..0).await.unwrap();
-    let node = world.node(&Config::default(), None);
-    futures::future::join_all((0..20).map(|_| node.refresh())).await;
-    assert_eq!(node.requests(), 2);
+    let requests = async |count| {
+        let node = world.node(&Config::default(), None);
+        futures::future::join_all((0..count).map(|_| node.refresh())).await;
+        node.link.state.lock().other_requests
+    };
+    assert!(requests(1).await < requests(2).await);
+    assert_eq!(requests(20).await, requests(2).await);
 }
 
 #[tokio::test(start_paused = true)]
@@ -148,9 +152,11 @@ async fn an_idle_tree_makes_no_request() {
         put(&writer, number..number + 5).await.unwrap();
     }
     world.settle().await;
-    let requests = node.requests();
+    let (requests, others) = (node.requests(), node.link.state.lock().other_requests);
     world.env.sleep(Duration::from_secs(1_000_000)).await;
     assert_eq!(node.requests(), requests);
+    // Its node looks for its seal once a minute, and scrubs.
+    assert!(node.link.state.lock().other_requests - others < 1_000_000 / 60 * 9 / 4);
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,7 +4,7 @@ use fastrand::Rng;
 use tidemark_protocol::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Prefix, Settings, Timestamp};
 use tidemark_tree::Config;
 
-use crate::world::{MANIFEST, World, all_rows, head, records};
+use crate::world::{World, all_rows, head, records};
 
 #[tokio::test(start_paused = true)]
 async fn the_largest_rows_pass_through_compactions_and_keep_the_manifest_small() {
@@ -20,7 +20,7 @@ async fn the_largest_rows_pass_through_compactions_and_keep_the_manifest_small()
     }
     world.settle().await;
     assert_eq!(world.files().await.len(), 100);
-    assert!(world.read(MANIFEST).await.len() < 100 * 200);
+    assert!(world.manifest().await.len() < 100 * 200);
     let view = world.node(&config, None).refresh().await;
     assert!(view.get(&key(3).into()).await.unwrap().unwrap().value == value(3));
     let rows = all_rows(&view).await.unwrap();

@@ -8,6 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tidemark_bundle::Bundles;
 use tidemark_env::Env;
 use tidemark_protocol::{
     Direction, Format, Incarnation, KeyRange, PartitionId, Record, Records, RecordsBuilder,
@@ -19,6 +20,7 @@ use tidemark_tree::{
     PartitionMeta, Row, Tree, View, Writer,
 };
 
+/// As errors name it.
 pub const MANIFEST: &str = "manifests/job/store/1";
 pub const LATENCY: Duration = Duration::from_millis(20);
 
@@ -26,12 +28,14 @@ pub struct World {
     pub env: Env,
     /// Without faults or latency.
     pub cloud: Arc<Cloud>,
+    /// Unless a test sets this, each file is an object of its own.
+    pub piece_bytes: usize,
 }
 
 impl World {
     pub fn new(seed: u64) -> Self {
         let env = Env::seeded(seed);
-        Self { cloud: Arc::new(Cloud::in_memory(env.clone())), env }
+        Self { cloud: Arc::new(Cloud::in_memory(env.clone())), env, piece_bytes: 0 }
     }
 
     pub fn node(&self, config: &Config, disk: Option<Arc<Disk>>) -> Node {
@@ -44,7 +48,8 @@ impl World {
         });
         let storage = Storage::new(env.clone(), link.clone());
         let disk = disk.map(|disk| disk as Arc<dyn FileCache>);
-        let forest = Forest::new(env, storage, disk, config.clone());
+        let config = Config { piece_bytes: self.piece_bytes, ..config.clone() };
+        let forest = Forest::new(env, storage, disk, config);
         Node { tree: forest.tree(partition()), forest, link }
     }
 
@@ -62,6 +67,20 @@ impl World {
 
     pub async fn write(&self, path: &str, bytes: impl Into<Bytes>) {
         self.cloud.put(path, bytes.into(), Condition::None).await.unwrap();
+    }
+
+    /// The last of [`partition`].
+    pub async fn manifest(&self) -> Bytes {
+        self.bundles().read(&partition()).await.unwrap().entry.unwrap().manifest.clone()
+    }
+
+    /// Commits this in its place, which ends every node's term.
+    pub async fn plant(&self, manifest: impl Into<Bytes>) {
+        self.bundles().plant(&partition(), manifest.into()).await.unwrap();
+    }
+
+    fn bundles(&self) -> Bundles {
+        Bundles::standalone(self.env.clone(), &Storage::new(self.env.clone(), self.cloud.clone()))
     }
 
     /// Lets compactions, orphan scans and deletions end.
@@ -91,6 +110,7 @@ impl Node {
         self.tree.refresh().await.unwrap().unwrap()
     }
 
+    /// Only those for files.
     pub fn requests(&self) -> u64 {
         self.link.state.lock().requests
     }
@@ -120,21 +140,22 @@ pub struct Link {
 
 #[derive(Default)]
 pub struct LinkState {
+    /// For files, and for bundles and seals.
     pub requests: u64,
+    pub other_requests: u64,
+    /// So many more uploads of files are applied and then reported as failed.
+    pub lost_uploads: u64,
     /// Of writes, how many are applied and then reported as failed.
     pub lost_answers_percent: u64,
     pub is_down: bool,
-    /// This many more requests never have an answer.
+    /// This many more requests for files never have an answer.
     pub hanging: u64,
-    /// Objects that cannot be written or deleted.
+    /// Objects that cannot be deleted, and folders that cannot be written.
     pub locked: BTreeSet<String>,
     /// How long a delete takes for each of its files, as where there are no bulk deletes.
     pub delete_time: Duration,
     /// How long the upload of a file takes.
     pub upload_time: Duration,
-    /// This many more writes of the manifest fail, and are kept in `strays` as if still on their way.
-    pub straying: u64,
-    pub strays: Vec<Bytes>,
     /// If set, it gets a copy of each response to a ranged GET. The node is given a clone of that.
     pub responses: Option<Vec<Bytes>>,
     /// What the responses to ranged GETs share, and what they have carried.
@@ -143,10 +164,12 @@ pub struct LinkState {
 }
 
 impl Link {
-    async fn send(&self) -> Result<(), Error> {
-        self.state.lock().requests += 1;
+    async fn send(&self, path: &str) -> Result<(), Error> {
+        let is_file = path.starts_with("files/");
+        self.state.lock().requests += u64::from(is_file);
+        self.state.lock().other_requests += u64::from(!is_file);
         let hanging = self.state.lock().hanging;
-        if hanging > 0 {
+        if is_file && hanging > 0 {
             self.state.lock().hanging -= 1;
             return std::future::pending().await;
         }
@@ -163,12 +186,12 @@ impl Link {
 #[async_trait]
 impl Bucket for Link {
     async fn get(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error> {
-        self.send().await?;
+        self.send(path).await?;
         self.cloud.get(path, unless).await
     }
 
     async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
-        self.send().await?;
+        self.send(path).await?;
         let bytes = self.cloud.get_range(path, range).await?;
         let bytes_per_ms = self.state.lock().bytes_per_ms;
         for piece in bytes_per_ms.into_iter().flat_map(|size| bytes.chunks(size)) {
@@ -183,30 +206,29 @@ impl Bucket for Link {
     }
 
     async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
-        self.send().await?;
-        if self.state.lock().locked.contains(path) {
+        self.send(path).await?;
+        if self.state.lock().locked.iter().any(|it| path.starts_with(it)) {
             return Err(Error::Unavailable("locked".into()));
-        }
-        if path == MANIFEST && self.state.lock().straying > 0 {
-            let mut state = self.state.lock();
-            state.straying -= 1;
-            state.strays.push(bytes);
-            return Err(Error::Unavailable("reset".into()));
         }
         let time = self.state.lock().upload_time;
         if path.starts_with("files/") && !time.is_zero() {
             self.env.sleep(time).await;
         }
-        self.answer(self.cloud.put(path, bytes, condition).await)
+        let answer = self.cloud.put(path, bytes, condition).await;
+        if path.starts_with("files/") && self.state.lock().lost_uploads > 0 {
+            self.state.lock().lost_uploads -= 1;
+            return Err(Error::Unavailable("lost".into()));
+        }
+        self.answer(answer)
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
-        self.send().await?;
+        self.send(prefix).await?;
         self.cloud.list(prefix).await
     }
 
     async fn delete(&self, paths: &[String]) -> Result<(), Error> {
-        self.send().await?;
+        self.send(&paths[0]).await?;
         let time = self.state.lock().delete_time * paths.len() as u32;
         if !time.is_zero() {
             self.env.sleep(time).await;

@@ -2,11 +2,11 @@
 //! effect: a partition that delayed no bytes, or a failpoint that never triggered, is not counted.
 
 mod backups;
+mod damaged_bundles;
 mod dependencies;
 mod forged_requests;
 mod half_working;
 mod idle_tasks;
-mod manifest_restores;
 mod network_partitions;
 mod new_cluster;
 mod nodes;
@@ -33,7 +33,6 @@ use crate::target_locks::{Target, TargetLock};
 use crate::worker_protocol::{Assignment, Failpoint};
 
 use self::half_working::{Ailment, afflict};
-pub(crate) use self::new_cluster::bucket;
 pub(crate) use self::nodes::wipe_every_node;
 pub(crate) use self::store_drops::dropped_files_go;
 
@@ -48,8 +47,6 @@ enum Needs {
     /// It cannot be injected into a cluster that was started by hand.
     LocalCluster,
     SecureLocalCluster,
-    /// A local cluster in which each manifest is an object.
-    Manifests,
     /// A local cluster, and to be asked for by name. So it leaves each seed's order of faults as it was.
     Naming,
 }
@@ -60,7 +57,6 @@ impl Fault {
             Needs::Nothing => true,
             Needs::Naming => false,
             Needs::LocalCluster => context.cluster.is_some(),
-            Needs::Manifests => context.cluster.is_some() && !context.options.bundles,
             Needs::SecureLocalCluster => {
                 context.cluster.as_ref().is_some_and(|cluster| cluster.secrets.is_some())
             }
@@ -80,10 +76,6 @@ const fn on_local_cluster(name: &'static str, inject: Injector) -> Fault {
 
 const fn if_secure(name: &'static str, inject: Injector) -> Fault {
     Fault { name, needs: Needs::SecureLocalCluster, inject }
-}
-
-const fn without_bundles(name: &'static str, inject: Injector) -> Fault {
-    Fault { name, needs: Needs::Manifests, inject }
 }
 
 const fn if_named(name: &'static str, inject: Injector) -> Fault {
@@ -126,7 +118,7 @@ pub(crate) static FAULTS: &[Fault] = &[
     on_local_cluster("node_kill_then_stop", |s| Box::pin(nodes::kill_then_stop(s))),
     on_local_cluster("bucket_copied", |s| Box::pin(new_cluster::copy_bucket(s))),
     on_local_cluster("cluster_recreated", |s| Box::pin(new_cluster::recreate_cluster(s))),
-    without_bundles("manifest_restored", |s| Box::pin(manifest_restores::restore_manifest(s))),
+    on_local_cluster("bundles_damaged", |s| Box::pin(damaged_bundles::damage_first_copies(s))),
     on_local_cluster("disk_stale", |s| Box::pin(nodes::bring_back_old_disk(s))),
     on_local_cluster("disk_corrupt", |s| Box::pin(nodes::corrupt_disk(s))),
     on_local_cluster("disk_full", |s| Box::pin(nodes::fill_disk(s))),

@@ -34,7 +34,7 @@ pub(super) async fn copy_bucket(mut injection: Injection<'_>) -> Result<()> {
     cluster.control().create_bucket(&name).await?;
     let (original, copy) = (bucket(cluster, BUCKET)?, bucket(cluster, &name)?);
     let changed = async {
-        for folder in ["stripes", "manifests", "bundles", "twins", "files", "cluster"] {
+        for folder in ["stripes", "bundles", "twins", "files", "cluster"] {
             sync(&original, &copy, folder).await?;
         }
         injection.note(format_args!("{partition} is dropped and filled in {name}")).await;

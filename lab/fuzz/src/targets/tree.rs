@@ -9,6 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use fastrand::Rng;
 use parking_lot::Mutex;
+use tidemark_bundle::Bundles;
 use tidemark_env::Env;
 use tidemark_protocol::{
     Direction, Incarnation, KeyRange, Offset, PartitionId, Prefix, Record, RecordsBuilder, Settings,
@@ -22,6 +23,7 @@ use super::checksummed;
 use crate::memory_bucket::{MemoryBucket, Objects};
 use crate::{Round, mutation};
 
+/// A sample has it among its objects, under this name. [`open`] commits it.
 const MANIFEST: &str = "manifests/job/store/0";
 /// Longer than anything may take while storage answers.
 const TIMEOUT: Duration = Duration::from_secs(600);
@@ -42,7 +44,7 @@ impl Sample {
     async fn new(random: &mut Rng) -> Self {
         let (env, bucket, mut rows) =
             (Env::seeded(random.u64(..)), MemoryBucket::default(), Rows::new());
-        let writer = open(&env, &bucket, None).claim(&|| true).await.unwrap();
+        let writer = open(&env, &bucket, None).await.claim(&|| true).await.unwrap();
         let settings = Settings::new(random.u64(..2) * 1000, Prefix::Bytes(random.u32(..3)));
         let mut head =
             PartitionMeta { incarnation: Incarnation(1), settings, ..PartitionMeta::default() };
@@ -50,7 +52,10 @@ impl Sample {
             head = write(random, &writer, head, count, &mut rows).await.unwrap();
         }
         let manifest_update = writer.manifest_update().borrow().bytes.clone();
-        let objects = bucket.0.lock().clone();
+        let found = Bundles::for_tool(env.clone(), &bucket.storage(&env)).read(&partition()).await;
+        let mut objects = bucket.0.lock().clone();
+        objects.retain(|path, _| path.starts_with("files/"));
+        objects.insert(MANIFEST.into(), found.unwrap().entry.unwrap().manifest.clone());
         let is_named = |path: &&String| checksummed::names(&objects[MANIFEST], path);
         let files = objects.keys().filter(is_named).cloned().collect();
         Self { env, objects, files, manifest_update, rows }
@@ -69,11 +74,24 @@ impl Sample {
     }
 }
 
-fn open(env: &Env, bucket: &MemoryBucket, disk: Option<Arc<dyn FileCache>>) -> Tree {
-    let config =
-        Config { memory_bytes: 4 << 20, file_bytes: 700, block_bytes: 100, ..Config::default() };
-    let forest = Forest::new(env.clone(), bucket.storage(env), disk, config);
-    forest.tree(PartitionId::new("job", "store", 0).unwrap())
+fn partition() -> PartitionId {
+    PartitionId::new("job", "store", 0).unwrap()
+}
+
+/// Each file is an object of its own. Pieces are the bundles' target's.
+async fn open(env: &Env, bucket: &MemoryBucket, disk: Option<Arc<dyn FileCache>>) -> Tree {
+    let (storage, manifest) = (bucket.storage(env), bucket.0.lock().remove(MANIFEST));
+    if let Some(manifest) = manifest {
+        Bundles::standalone(env.clone(), &storage).plant(&partition(), manifest).await.unwrap();
+    }
+    let config = Config {
+        memory_bytes: 4 << 20,
+        file_bytes: 700,
+        block_bytes: 100,
+        piece_bytes: 0,
+        ..Config::default()
+    };
+    Forest::new(env.clone(), storage, disk, config).tree(partition())
 }
 
 /// One of about a hundred, many of them prefixes of others.
@@ -188,12 +206,12 @@ pub async fn objects(round: &mut Round) {
             _ => mutation::mutate(random, &mut bytes),
         }
         match random.u32(..32) {
-            0 => bucket.0.lock().remove(path),
+            0 if path != MANIFEST => bucket.0.lock().remove(path),
             _ => bucket.0.lock().insert(path.into(), bytes.into()),
         };
         let is_intact = bucket.0.lock().get(path) == sample.objects.get(path);
         let is_missing = !bucket.0.lock().contains_key(path);
-        let (tree, mut rows) = (open(&sample.env, &bucket, None), sample.rows.clone());
+        let (tree, mut rows) = (open(&sample.env, &bucket, None).await, sample.rows.clone());
         let attempt = async {
             let verified =
                 async { tree.refresh().await?.expect("it reads as absent").verify().await };
@@ -246,7 +264,7 @@ pub async fn cache(round: &mut Round) {
         let intact =
             MemoryCache::with_files(0, CHUNK_BYTES, Arc::new(sample.objects.clone().into()));
         let tree =
-            open(&sample.env, &sample.bucket(), Some(Arc::new(CorruptCache(cached, intact))));
+            open(&sample.env, &sample.bucket(), Some(Arc::new(CorruptCache(cached, intact)))).await;
         let mut rows = sample.rows.clone();
         if random.u32(..32) == 0 {
             let flushes = act_as_primary(random, &sample.env, &tree, &mut rows);
@@ -272,7 +290,7 @@ pub async fn checksummed(round: &mut Round) {
             _ => checksummed::block(random, &manifest, path, &mut file),
         }
         bucket.0.lock().extend([(MANIFEST.into(), manifest.into()), (path.into(), file.into())]);
-        let tree = open(&sample.env, &bucket, None);
+        let tree = open(&sample.env, &bucket, None).await;
         let attempt = async {
             let view = tree.refresh().await.ok()??;
             let errors = read(random, &view, None).await;
@@ -298,7 +316,7 @@ pub async fn manifest_update(round: &mut Round) {
             true => checksummed::manifest_update(random, &mut manifest_update),
             false => mutation::mutate(random, &mut manifest_update),
         }
-        let tree = open(&sample.env, &sample.bucket(), None);
+        let tree = open(&sample.env, &sample.bucket(), None).await;
         if random.bool() {
             tree.refresh().await.unwrap();
         }

@@ -172,7 +172,7 @@ impl BackupOperator {
             world.plan.partitions().any(|partition| {
                 let stored =
                     Vec::from_iter(world.snapshots.of(&partition.id()).expected.keys().copied());
-                why.contains("was dropped") && world.facts.of(partition).was_replaced()
+                why.contains("was dropped") && world.facts.of(partition).dropped
                     || stored
                         .into_iter()
                         .any(|id| is_unknown_rightly(world, &partition.id(), id, why))

@@ -11,7 +11,7 @@ use crate::actors::operator::random_read;
 use crate::constants::KEPT_SNAPSHOTS;
 use crate::machine::Process;
 use crate::oracle::manifests::partition_of;
-use crate::oracle::snapshots::{self, has_log, was_tampered_with};
+use crate::oracle::snapshots::{self, has_log};
 use crate::oracle::{State, allowed_errors};
 use crate::world::World;
 
@@ -47,8 +47,7 @@ pub(super) fn is_unknown_rightly(
     why: &str,
 ) -> bool {
     why.contains(&format!("{partition} has no snapshot {id}"))
-        && (was_tampered_with(world, partition)
-            || world.snapshots.of(partition).may_be_released(id))
+        && (world.snapshots.of(partition).may_be_released(id))
 }
 
 pub(super) async fn run(world: Arc<World>, operator: Process, client: Client) {
@@ -115,9 +114,7 @@ async fn update(
     let is_undone = |it: &snapshots::Stored| {
         update.release.contains(&it.id) || update.complete.contains(&it.id) && !it.is_complete
     };
-    if !was_tampered_with(world, partition)
-        && snapshots::in_each_copy(world, partition).iter().flatten().any(is_undone)
-    {
+    if world.snapshots.of(partition).stored.iter().any(is_undone) {
         world.violate(
             "update confirmed before it was durable",
             format!("{update:?} of {partition}"),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -15,14 +15,14 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::failpoints::Failpoint;
 use crate::machine::{Host, Outage, Process, Requests, remote_call};
 use crate::new_cluster::FOLDER as CLUSTER;
-use crate::oracle::{bundles, manifests, restores, snapshots};
+use crate::oracle::{bundles, manifests, placements, snapshots};
 use crate::world::World;
 
 /// What the bucket holds. As a [`Bucket`] it answers at once and never fails.
 #[derive(Default)]
 pub(crate) struct Objects {
     stored: Mutex<BTreeMap<String, Object>>,
-    /// The manifests and pieces of bundles, each under its own name. Only the oracle sees them.
+    /// The pieces of bundles, each under its own name. Only the oracle sees them.
     pub(crate) unpacked: Mutex<BTreeMap<String, Bytes>>,
 }
 
@@ -183,7 +183,9 @@ impl BucketClient {
                     .map_or(0, |_| self.world.plan.tasks)
             }
         };
-        if tasks.any(|task| self.world.failpoints.trigger(point, &self.node, task)) {
+        // A bundle's twin may have left already, or wait with it.
+        let waits_too = || !self.node.is_running() && self.world.rng.one_in(2);
+        if tasks.any(|task| self.world.failpoints.trigger(point, &self.node, task)) || waits_too() {
             tidemark_env::yield_now().await;
         }
     }
@@ -195,20 +197,15 @@ impl Bucket for BucketClient {
         if path.starts_with(SEALS) {
             self.reach(Failpoint::LookingForSeal, path).await;
         }
-        let unless = unless.cloned();
-        let served = Arc::new(OnceLock::new());
-        let read = {
-            let served = served.clone();
-            move |world: &World, path: &str| {
-                served.get_or_init(|| restores::serve_read(world, path));
-                world.objects.read(path, unless.as_ref())
+        let (unless, node) = (unless.cloned(), self.node.clone());
+        let read = move |world: &World, path: &str| {
+            let read = world.objects.read(path, unless.as_ref());
+            if read.is_err() && path.starts_with(SEALS) {
+                placements::found_no_seal(world, &node, path);
             }
+            read
         };
-        let answer = self.call("GET", path, read).await;
-        if let (Ok(_) | Err(Error::NotFound), Some(&served)) = (&answer, served.get()) {
-            restores::note_read(&self.world, path, served);
-        }
-        answer
+        self.call("GET", path, read).await
     }
 
     async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
@@ -222,12 +219,12 @@ impl Bucket for BucketClient {
             Condition::Absent => (true, None),
             Condition::Is(tag) => (false, Some(tag.clone())),
         };
-        if expected.is_some() || BundleId::of_path(path).is_some() {
+        if BundleId::of_path(path).is_some() {
             self.reach(Failpoint::WritingManifest, path).await;
         } else if self.world.executor.running_on() == Some(Pool::Compaction) {
             self.reach(Failpoint::Compacting, path).await;
         }
-        let (node, sender) = (self.node.clone(), restores::sender(&self.world, &self.node, path));
+        let node = self.node.clone();
         let sent_ms = node.env().wall_clock_ms();
         let write = move |world: &World, path: &str| {
             let otherwise = if create { Condition::Absent } else { Condition::None };
@@ -237,12 +234,10 @@ impl Bucket for BucketClient {
             if is_flaky && !matches!(condition, Condition::None) && world.rng.one_in(4) {
                 return Err(Error::ConditionFailed);
             }
-            let replaced = world.objects.object(path);
             let tag = world.objects.write(path, bytes, condition)?;
             world.trace.absorb(tag.etag.as_deref().unwrap_or_default().as_bytes());
-            manifests::written(world, &node, sender, (path, replaced));
-            snapshots::written(world, sent_ms, path);
             bundles::written(world, &node, sent_ms, path);
+            placements::written(world, &node, path);
             Ok(tag)
         };
         self.world.uploads.note_sent(path);
@@ -257,19 +252,18 @@ impl Bucket for BucketClient {
     async fn delete(&self, paths: &[String]) -> Result<(), Error> {
         let Some(first) = paths.first() else { return Ok(()) };
         self.reach(Failpoint::Deleting, first).await;
-        let sent = |path: &String| (path.clone(), restores::sender(&self.world, &self.node, path));
-        let (paths, node) = (Vec::from_iter(paths.iter().map(sent)), self.node.clone());
+        let (paths, node) = (paths.to_vec(), self.node.clone());
         let delete = move |world: &World, _: &str| {
-            for (path, sender) in &paths {
+            for path in &paths {
                 let object = world.objects.stored(path);
                 world.objects.tamper(path, None);
                 if object.is_none() && world.uploads.take_doubt(path) {
                     world.trace.count("second delete");
                 }
-                manifests::deleted(world, &node, *sender, path, object);
+                manifests::deleted(world, &node, path);
                 snapshots::deleted(world, path);
             }
-            bundles::deleted(world, &node, paths.iter().map(|(path, _)| path));
+            bundles::deleted(world, &node, paths.iter());
             Ok(())
         };
         self.call("DELETE from", first, delete).await

@@ -47,7 +47,6 @@ pub(super) struct State {
     /// Futures to drop once no lock is held and no task is running.
     ended: Vec<BoxFuture<'static, ()>>,
     running_on: Option<Pool>,
-    running_task: u64,
     schedule_hash: u64,
 }
 
@@ -98,11 +97,6 @@ impl Executor {
     /// The pool of the task that is running.
     pub(crate) fn running_on(&self) -> Option<Pool> {
         self.state.lock().running_on
-    }
-
-    /// The id of the task that is running, or that ran last.
-    pub(crate) fn running_task(&self) -> u64 {
-        self.state.lock().running_task
     }
 
     /// Runs all tasks until `main` is done.
@@ -183,7 +177,6 @@ impl Executor {
 
     fn poll(&self, id: u64) {
         let Some((mut future, waker)) = self.admit(id) else { return };
-        self.state.lock().running_task = id;
         let done = future.as_mut().poll(&mut Context::from_waker(&waker)).is_ready();
         let mut state = self.state.lock();
         state.running_on = None;

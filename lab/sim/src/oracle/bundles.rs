@@ -7,14 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_bundle::{Author, BundleId, Entry, Index, SEALS};
 use tidemark_protocol::PartitionId;
-use tidemark_tree::{Error, file_path, manifest_path};
+use tidemark_tree::{Forest, file_path};
 
-use super::manifests::{self, with_forest, with_forest_on};
-use super::restores::Sender;
+use super::manifests::{self, with_bundles, with_forest};
 use super::snapshots;
+use crate::bundle_faults::LostHead;
 use crate::constants::AUDIT_ONE_IN;
 use crate::machine::Process;
 use crate::world::World;
@@ -27,8 +28,8 @@ pub(crate) struct Facts {
     /// Every one that has ever landed.
     pub(crate) landed: BTreeMap<BundleId, Landed>,
     members: BTreeMap<Author, Member>,
-    /// The name of every one that has been written.
-    leases: BTreeSet<String>,
+    /// The path of every one that has been written.
+    pub(crate) seals: BTreeSet<String>,
     /// The highest decided term of each slot, and whose it is.
     terms: BTreeMap<u32, (u64, Author)>,
     /// Each partition's slot, and its last decided entry.
@@ -39,6 +40,7 @@ pub(crate) struct Facts {
     pub(crate) damaged: BTreeSet<String>,
     /// The copies of the bundles that a fault has ever left without a sound one. An error may name them.
     pub(crate) were_unreadable: BTreeSet<String>,
+    pub(crate) lost_head: LostHead,
 }
 
 pub(crate) struct Landed {
@@ -65,11 +67,9 @@ impl BundleFacts {
 
 /// Checks an object that `node` has just written, and that it sent when its wall clock showed `sent_ms`.
 pub(crate) fn written(world: &World, node: &Process, sent_ms: u64, path: &str) {
-    if let Some(member) = path.strip_prefix("cluster/leases/") {
-        world.bundles.lock().leases.insert(member.to_owned());
-    }
     let Some(author) = Author::of_path(path) else { return };
     let mut facts = world.bundles.lock();
+    facts.seals.extend(path.starts_with(SEALS).then(|| path.to_owned()));
     let member = facts.members.entry(author);
     let member = member.or_insert_with(|| Member {
         process: node.clone(),
@@ -157,18 +157,14 @@ fn decided(world: &World, node: &Process, sent_ms: u64, id: BundleId, index: Ind
         let last = facts.entries.insert(partition.clone(), (slot, entry.clone())).map(|it| it.1);
         unpack_pieces(world, &facts, &partition, last.as_deref(), &entry);
         if last.is_none_or(|last| last.manifest != entry.manifest) {
-            changed.push((partition, entry));
+            changed.push(partition);
         }
     }
     drop(facts);
     check_pieces(world, node);
-    for (partition, entry) in changed {
-        for path in [manifest_path(&partition), format!("spares/{partition}")] {
-            let replaced = world.objects.object(&path);
-            world.objects.unpacked.lock().insert(path.clone(), entry.manifest.clone());
-            manifests::written(world, node, Sender::default(), (&path, replaced));
-            snapshots::written(world, sent_ms, &path);
-        }
+    for partition in changed {
+        manifests::written(world, node, &partition);
+        snapshots::written(world, sent_ms, &partition);
     }
 }
 
@@ -210,8 +206,35 @@ pub(crate) fn deleted<'a>(
 }
 
 impl Facts {
+    /// The partition's last decided one.
+    pub(super) fn manifest(&self, partition: &PartitionId) -> Option<Bytes> {
+        self.entries.get(partition).map(|(_, entry)| entry.manifest.clone())
+    }
+
+    /// Whether it has registered, and has no seal.
+    pub(crate) fn can_commit(&self, author: Author) -> bool {
+        self.members.get(&author).is_some_and(|member| !member.is_sealed)
+    }
+
+    /// The last one of `node`.
+    pub(crate) fn author_of(&self, node: &Process) -> Option<Author> {
+        let own = self.members.iter().filter(|(_, it)| it.process.id == node.id && !it.is_sealed);
+        own.max_by_key(|(author, it)| (author.born, it.head)).map(|(&author, _)| author)
+    }
+
+    /// Each slot with those whose bundles have its decided manifests or their pieces.
+    pub(crate) fn needed_authors(&self) -> BTreeSet<(u32, Author)> {
+        let mut needed = BTreeSet::new();
+        for (slot, entry) in self.entries.values() {
+            let places = entry.pieces.iter().filter_map(|(_, piece)| piece.place());
+            let authors = places.map(|it| it.bundle.author).chain([self.terms[slot].1]);
+            needed.extend(authors.map(|author| (*slot, author)));
+        }
+        needed
+    }
+
     /// Each with one of the partitions whose piece it has.
-    fn bundles_with_pieces(&self) -> BTreeMap<BundleId, &PartitionId> {
+    pub(crate) fn bundles_with_pieces(&self) -> BTreeMap<BundleId, &PartitionId> {
         let pieces =
             self.entries.iter().flat_map(|(id, (_, it))| it.pieces.iter().map(move |it| (id, it)));
         pieces.filter_map(|(id, (_, piece))| Some((piece.place()?.bundle, id))).collect()
@@ -237,31 +260,36 @@ fn check_pieces(world: &World, node: &Process) {
 
 /// Whoever took all slots over now must find each decided manifest, or a later one.
 pub(crate) fn check_successor(world: &World) {
-    let (partitions, is_refused) = {
+    let (decided, is_refused) = {
         let facts = world.bundles.lock();
-        (Vec::from_iter(facts.entries.keys().cloned()), facts.damaged.len() > 1)
-    };
-    let versions = async |forest: &tidemark_tree::Forest| {
-        let mut versions = Vec::new();
-        for partition in &partitions {
-            let summary = forest.inspect(partition.clone()).await?;
-            versions.push(summary.map(|it| (it.generation, it.version)));
+        // It goes by the bundles alone, and only the placement tells that a head is missing.
+        if matches!(facts.lost_head, LostHead::Missing(_)) {
+            return;
         }
-        Ok::<_, Error>(versions)
+        (facts.entries.clone(), facts.damaged.len() > 1)
     };
-    let decided = with_forest(world, versions).expect("they were read when they were decided");
-    match with_forest_on(world.objects.clone(), true, versions) {
-        Ok(found) => {
-            if let Some(index) = (0..found.len()).find(|&index| found[index] < decided[index]) {
-                let detail = format!(
-                    "{} is at {:?}, not {:?}",
-                    partitions[index], found[index], decided[index]
-                );
-                world.violate("successor would lose a commit", detail);
-            }
+    let found = with_bundles(world.objects.clone(), async |_, _, bundles| {
+        try_join_all(decided.keys().map(|partition| bundles.read(partition))).await
+    });
+    let found = match found {
+        Ok(found) => found.into_iter().map(|it| it.entry),
+        Err(_) if is_refused => return,
+        Err(error) => return world.violate("successor would refuse a slot", error.to_string()),
+    };
+    for ((partition, (_, decided)), found) in decided.iter().zip(found) {
+        if found.as_ref().is_some_and(|it| it.manifest == decided.manifest) {
+            continue;
         }
-        Err(_) if is_refused => {}
-        Err(error) => world.violate("successor would refuse a slot", error.to_string()),
+        let version = |entry: &Entry| {
+            let inspect = async |forest: &Forest| forest.inspect(partition.clone()).await;
+            let summary = with_forest(world, partition, entry.manifest.clone(), inspect);
+            summary.ok().flatten().map(|it| (it.generation, it.version))
+        };
+        let (found, decided) = (found.and_then(|it| version(&it)), version(decided));
+        if found < decided {
+            let detail = format!("{partition} is at {found:?}, not {decided:?}");
+            return world.violate("successor would lose a commit", detail);
+        }
     }
 }
 
@@ -271,10 +299,7 @@ pub(crate) fn any_garbage(world: &World) -> Option<String> {
     let with_pieces = facts.bundles_with_pieces();
     let is_garbage = |id: BundleId| {
         let member = &facts.members[&id.author];
-        // The empty bundle of a founder that has lost its race names no member, and stays until the next founder.
-        let has_left = member.is_sealed
-            && facts.leases.contains(&format!("{}-{:016x}", id.author.born, id.author.random));
-        has_left || id.number < member.base && !with_pieces.contains_key(&id)
+        member.is_sealed || id.number < member.base && !with_pieces.contains_key(&id)
     };
     let mut paths = world.objects.stored_paths().into_iter();
     paths.find(|path| BundleId::of_path(path).is_some_and(|(id, _)| is_garbage(id)))

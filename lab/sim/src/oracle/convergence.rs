@@ -13,7 +13,7 @@ pub(crate) async fn check(world: &Arc<World>) {
     let orphans = manifests::orphans(world);
     let commits = || (0..world.plan.tasks).map(|task| world.workers.commits(task));
     let before: Vec<_> = commits().collect();
-    let dropped = world.plan.partitions().filter(|it| world.facts.of(*it).was_replaced());
+    let dropped = world.plan.partitions().filter(|it| world.facts.of(*it).dropped);
     let ends: Vec<_> = dropped.map(|it| (it, world.log.end(it))).collect();
     expect(world, "a task does not commit again", || {
         commits().zip(&before).position(|(now, before)| now < before + 3)
@@ -22,11 +22,6 @@ pub(crate) async fn check(world: &Arc<World>) {
     // Empty commits reach no node, so they would not tell an owner that its store was dropped.
     expect(world, "a dropped partition is not written again", || {
         ends.iter().find(|(partition, before)| world.log.end(*partition) == *before)
-    })
-    .await;
-    // Nor does a write tell it at once that a tombstone was restored, and an idle owner undoes no drop.
-    expect(world, "a dropped partition is not made again", || {
-        world.plan.partitions().find(|it| world.facts.of(*it).is_restored_tombstone())
     })
     .await;
     expect(world, "a drain does not finish", || world.nodes.draining()).await;
@@ -94,37 +89,19 @@ async fn restart_a_primary(world: &Arc<World>) {
 }
 
 pub(super) async fn falls_silent(world: &World) {
-    let requests = || (world.trace.count_of("call"), world.trace.count_of("partition request"));
+    let requests =
+        || ["call", "partition request", "bundle request"].map(|it| world.trace.count_of(it));
     let mut tries = CONVERGENCE_TIMEOUT.as_secs() / SILENCE.as_secs();
     while tries > 0 {
         let (before, second_deletes) = (requests(), world.trace.count_of("second delete"));
         world.sleep(SILENCE).await;
         if requests() == before {
-            return bundles_fall_silent(world).await;
+            return;
         }
         // A file whose PUT had no answer is deleted again minutes later. Silence must follow that too.
         tries -= u64::from(world.trace.count_of("second delete") == second_deletes);
     }
     world.violate("idle partitions make requests", format!("still after {CONVERGENCE_TIMEOUT:?}"));
-}
-
-/// Unused slots move in a few waves, minutes apart, and a member tidies up for a minute after each.
-async fn bundles_fall_silent(world: &World) {
-    let requests = || world.trace.count_of("bundle request");
-    if !world.plan.has_bundles() {
-        return;
-    }
-    for _ in 0..2 * CONVERGENCE_TIMEOUT.as_secs() / SILENCE.as_secs() {
-        let before = requests();
-        world.sleep(SILENCE).await;
-        if requests() == before {
-            return;
-        }
-    }
-    world.violate(
-        "idle members write bundles",
-        format!("still after {:?}", 2 * CONVERGENCE_TIMEOUT),
-    );
 }
 
 #[cfg(test)]

@@ -22,8 +22,6 @@ type Answer = Result<reply::Body, Refusal>;
 #[derive(Default)]
 pub(super) struct NodeCalls {
     arrivals: u64,
-    /// How often it has written a manifest of another generation. No restore takes that back.
-    pub(super) claims: u64,
     /// The ends of segments that it has not answered yet, and may have applied.
     unanswered: Vec<Offset>,
     accepted: Vec<Accepted>,
@@ -37,8 +35,6 @@ struct Accepted {
     end: Offset,
     /// The manifest's generation when the segment was answered.
     generation: Generation,
-    /// This node's claims so far. A restore can bring back a generation that one has replaced.
-    claims: u64,
 }
 
 struct Opened {
@@ -153,10 +149,6 @@ impl CheckedSession {
         let partition = self.world.plan.partition(&named.store, named.task);
         let mut facts = self.world.facts.of(partition);
         let ((epoch, generation), durable) = (counters(&facts), facts.durable());
-        // A backup or a late claim raises the epoch for no open, and a primary that has yet to meet it goes on.
-        let restored =
-            facts.epoch_before_restore.filter(|_| facts.restores.is_unknown_to(&self.node));
-        let epoch = restored.map_or(epoch, |restored| restored.max(facts.answered_epoch));
         let calls = facts.node_calls.entry(self.node.id).or_default();
         calls.arrivals += 1;
         if let request::Body::Append(append) = request {
@@ -218,17 +210,12 @@ impl CheckedSession {
         }
         let Some((partition, arrival)) = arrival else { return };
         let mut facts = world.facts.of(partition);
-        match answer {
-            Ok(reply::Body::Progress(it)) => facts.note_reported(node, Offset(it.durable)),
-            Ok(reply::Body::Description(it)) => facts.note_reported(node, Offset(it.durable)),
-            _ => {}
-        }
         let verdict = match (request, answer) {
             (request::Body::Append(append), _) => {
                 self.appended(&mut facts, partition, arrival, append, answer)
             }
             (request::Body::Watch(watch), Ok(reply::Body::Progress(progress))) => {
-                check_progress(&facts, node, Epoch(watch.epoch), progress)
+                check_progress(&facts, Epoch(watch.epoch), progress)
             }
             (request::Body::Open(_), Ok(reply::Body::Description(description))) => {
                 world.failpoints.trigger(Failpoint::Opened, &self.caller, partition.task);
@@ -280,7 +267,7 @@ impl CheckedSession {
             self.world.trace.count("part of a segment accepted");
             return Ok(());
         }
-        let segment = Accepted { arrival, epoch, start, end, generation, claims: calls.claims };
+        let segment = Accepted { arrival, epoch, start, end, generation };
         if !(from_manifest || calls.has_reached(start)) || calls.overlaps(&segment) {
             return Err("segment accepted at a wrong offset");
         }
@@ -288,7 +275,7 @@ impl CheckedSession {
             return Err("segment accepted during a newer open");
         }
         calls.accepted.push(segment);
-        check_progress(facts, &self.node, epoch, progress)
+        check_progress(facts, epoch, progress)
     }
 
     fn count_stale(&self, refusal: &Refusal, at_the_right_offset: bool) {
@@ -311,14 +298,9 @@ impl CheckedSession {
             applied: Offset(description.applied),
         };
         let is_durable = facts.durable_offsets.contains(&Offset(description.durable));
-        let stored_epoch = match facts.restores.is_unknown_to(&self.node) {
-            true => facts.highest_epoch,
-            false => facts.manifest.as_ref().map_or(Epoch::ZERO, |it| it.head.epoch),
-        };
-        if stored_epoch < open.epoch || !is_durable {
+        if counters(facts).0 < open.epoch || !is_durable {
             return Err("open answered before it was durable");
         }
-        facts.answered_epoch = facts.answered_epoch.max(open.epoch);
         let calls = facts.node_calls.entry(self.node.id).or_default();
         if calls.accepted.iter().any(|segment| slipped_past(segment, &open)) {
             return Err("segment accepted during a newer open");
@@ -347,8 +329,7 @@ impl NodeCalls {
     fn overlaps(&self, segment: &Accepted) -> bool {
         let spell = (segment.arrival.generation, segment.epoch);
         let same_spell = |other: &&Accepted| {
-            (other.arrival.generation, other.epoch) == spell
-                && (other.generation, other.claims) == (spell.0, segment.claims)
+            (other.arrival.generation, other.epoch) == spell && other.generation == spell.0
         };
         let mut others = self.accepted.iter().rev().take(16).take_while(same_spell);
         segment.generation == spell.0
@@ -366,24 +347,19 @@ fn slipped_past(segment: &Accepted, open: &Opened) -> bool {
 
 fn check_progress(
     facts: &PartitionFacts,
-    node: &Process,
     epoch: Epoch,
     progress: &wire::Progress,
 ) -> Result<(), &'static str> {
     let current = facts.manifest.as_ref().filter(|it| it.head.epoch == epoch && !it.head.dropped);
     let reported = Offset(progress.durable.max(progress.floor));
-    let was_durable =
-        facts.restores.is_unknown_to(node) && facts.durable_offsets.contains(&reported);
-    if current.is_some_and(|it| reported > it.head.offset) && !was_durable {
+    if current.is_some_and(|it| reported > it.head.offset) {
         return Err("offset reported durable too early");
     }
     Ok(())
 }
 
 fn counters(facts: &PartitionFacts) -> (Epoch, Generation) {
-    let stored = facts.manifest.as_ref().map(|it| (it.head.epoch, it.generation));
-    let (epoch, generation) = stored.unwrap_or_default();
-    (epoch.max(facts.answered_epoch), generation)
+    facts.manifest.as_ref().map(|it| (it.head.epoch, it.generation)).unwrap_or_default()
 }
 
 /// Formats a message without its payload.

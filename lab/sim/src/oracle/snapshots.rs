@@ -75,35 +75,9 @@ impl SnapshotFacts {
             || self.expiring.get(&id).is_some_and(|&end| end <= self.latest_clock_ms)
     }
 
-    /// A node has gone back to a spare that has only these. Whatever was confirmed had been in that spare.
-    pub(super) fn go_back_to(&mut self, spared: Vec<Stored>) {
-        let is_spared = |id: &SnapshotId| spared.iter().any(|it| it.id == *id);
-        self.given_up.extend(self.stored.iter().map(|it| it.id).filter(|id| !is_spared(id)));
-        self.gone.retain(|id| !is_spared(id));
-        self.stored = spared;
-    }
-
     fn live_files(&self) -> impl Iterator<Item = &String> {
         self.current_files.iter().chain(self.stored.iter().flat_map(|snapshot| &snapshot.files))
     }
-}
-
-/// Whether an operator has replaced the partition's manifest, or a fault has corrupted its spare too. Either may take
-/// snapshots away, or bring them back. Only the job with a log has such faults.
-pub(crate) fn was_tampered_with(world: &World, partition: &PartitionId) -> bool {
-    let path = format!("spares/{partition}");
-    partition_of(world, &path).is_some_and(|partition| {
-        let facts = world.facts.of(partition);
-        facts.was_restored() || facts.corrupt.contains(&path)
-    })
-}
-
-/// The snapshots of the manifest in the bucket, and then those of its spare, if the oracle follows that.
-/// What has been confirmed must hold for each.
-pub(crate) fn in_each_copy(world: &World, partition: &PartitionId) -> Vec<Vec<Stored>> {
-    let spared = partition_of(world, &format!("spares/{partition}"))
-        .and_then(|it| Some(world.facts.of(it).spare.as_ref()?.snapshots.clone()));
-    [world.snapshots.of(partition).stored.clone()].into_iter().chain(spared).collect()
 }
 
 /// The snapshots of `view`, each with the files that a read of it would use.
@@ -137,12 +111,12 @@ impl Stored {
     }
 }
 
-/// Checks an object that has just been written, by a node whose wall clock showed `sent_ms`.
-pub(crate) fn written(world: &World, sent_ms: u64, path: &str) {
-    let partition = path.strip_prefix("manifests/").filter(|_| world.plan.takes_snapshots);
-    let Some(partition) = partition.and_then(|name| name.parse::<PartitionId>().ok()) else {
+/// Checks a manifest that has just been decided, by a node whose wall clock showed `sent_ms`.
+pub(crate) fn written(world: &World, sent_ms: u64, partition: &PartitionId) {
+    if !world.plan.takes_snapshots {
         return;
-    };
+    }
+    let (path, partition) = (&format!("/{partition}"), partition.clone());
     let read = inspect(world, &partition, async |tree, view| {
         let files = Vec::from_iter(view.files().map(str::to_owned));
         Ok((stored_in(tree, &view), files, view.meta().clone()))
@@ -152,13 +126,12 @@ pub(crate) fn written(world: &World, sent_ms: u64, path: &str) {
         Ok(None) => return,
         Err(error) => return world.violate("unreadable manifest", error.to_string()),
     };
-    let is_excused = was_tampered_with(world, &partition);
     let damaged = partition_of(world, path).map(|it| world.facts.of(it).corrupt.clone());
     let mut facts = world.snapshots.of(&partition);
     facts.latest_clock_ms = facts.latest_clock_ms.max(sent_ms);
     stored.iter().for_each(|snapshot| note_label(world, &mut facts, path, snapshot));
     let wrong = first_wrong_change(&facts, &stored, &damaged.unwrap_or_default());
-    if let Some((kind, id)) = wrong.filter(|_| !is_excused) {
+    if let Some((kind, id)) = wrong {
         world.violate(kind, format!("{id} of {partition}"));
     }
     let is_due = |it: &&Stored| match facts.stored(it.id) {
@@ -294,10 +267,8 @@ pub(crate) fn check_read(
 /// An owner has been told that the snapshot is durable.
 pub(crate) fn confirmed(world: &World, partition: &PartitionId, id: SnapshotId) {
     world.trace.count("snapshot confirmed");
-    let is_excused =
-        was_tampered_with(world, partition) || world.snapshots.of(partition).may_be_released(id);
-    let lacks_it = |stored: &Vec<Stored>| !stored.iter().any(|it| it.id == id);
-    if in_each_copy(world, partition).iter().any(lacks_it) && !is_excused {
+    let facts = world.snapshots.of(partition);
+    if facts.stored(id).is_none() && !facts.may_be_released(id) {
         world.violate("snapshot confirmed before it was durable", format!("{id} of {partition}"));
     }
 }

@@ -3,8 +3,6 @@
 
 use std::sync::Arc;
 
-use tidemark_storage::Object;
-
 use crate::actors::ensure_running;
 use crate::bundle_faults;
 use crate::constants::MAX_NODES;
@@ -12,7 +10,6 @@ use crate::machine::{Disk, Host, Process};
 use crate::oracle::bundles;
 use crate::oracle::convergence::{expect, falls_silent};
 use crate::oracle::{manifests, snapshots};
-use crate::plan::Partition;
 use crate::world::World;
 
 pub(crate) async fn drop_before_a_restart(world: &Arc<World>) {
@@ -28,11 +25,9 @@ pub(crate) async fn drop_before_a_restart(world: &Arc<World>) {
         world.operator.drop_store(world, partition).await;
     }
     world.operator.close();
-    let mut corrupt = None;
     for _ in 0..rng.pick(&[1, 1, 2, 3]) {
         let stopped = stop_nodes(world).await;
-        if world.nodes.alive().is_empty() && corrupt.is_none() && rng.one_in(3) {
-            corrupt = corrupt_manifest(world, world.plan.any_partition(rng));
+        if world.nodes.alive().is_empty() && rng.one_in(3) {
             bundle_faults::damage_for_good(world);
         }
         // One by one, so that slots move on before their first primary has scanned them for
@@ -42,20 +37,10 @@ pub(crate) async fn drop_before_a_restart(world: &Arc<World>) {
             world.sleep(rng.millis(0..8_000)).await;
         }
     }
-    let is_sound = |path: &String| {
-        corrupt.as_ref().is_none_or(|it| manifests::partition_of(world, path) != Some(it.partition))
-    };
-    let stays = || manifests::orphans(world).into_iter().find(is_sound);
-    expect(world, "an orphan stays after a restart", stays).await;
+    expect(world, "an orphan stays after a restart", || manifests::orphans(world).pop()).await;
     expect(world, "an orphan stays after a restart", || snapshots::any_orphan(world)).await;
     expect(world, "a bundle stays after a restart", || bundles::any_garbage(world)).await;
     falls_silent(world).await;
-    // A dead node's last write may have replaced it since, and was checked as any other.
-    if let Some(Corrupt { path, whole, .. }) = corrupt
-        && world.objects.object(&path).is_none_or(|now| now.tag == whole.tag)
-    {
-        world.objects.tamper(&path, Some(whole));
-    }
     world.plan.partitions().for_each(|partition| manifests::audit(world, partition));
     snapshots::audit_all(world);
 }
@@ -106,27 +91,4 @@ async fn stop_nodes(world: &World) -> Vec<Process> {
         });
     }
     nodes
-}
-
-/// A manifest that is corrupt or missing. The operator may yet restore it, so its files must stay.
-struct Corrupt {
-    partition: Partition,
-    path: String,
-    whole: Object,
-}
-
-fn corrupt_manifest(world: &World, partition: Partition) -> Option<Corrupt> {
-    let path = format!("manifests/{}", partition.id());
-    let whole = world.objects.stored(&path)?;
-    let mut corrupt = world.rng.one_in(2).then(|| whole.clone());
-    corrupt.iter_mut().for_each(|object| object.bytes = world.rng.corrupt(&object.bytes));
-    world.note(format_args!("{path} is {}", if corrupt.is_some() { "corrupt" } else { "removed" }));
-    world.trace.count("manifest corrupt through a restart");
-    world.objects.tamper(&path, corrupt);
-    // Otherwise the first node that looks mends it.
-    if world.rng.one_in(2) {
-        world.trace.count("manifest without a spare through a restart");
-        world.objects.tamper(&format!("spares/{}", partition.id()), None);
-    }
-    Some(Corrupt { partition, path, whole })
 }

@@ -214,9 +214,9 @@ async fn an_operators_word_counts_for_no_copy_of_the_store() {
     let (world, log) = crashed(Duration::ZERO).await;
     world.env.sleep(RETENTION).await;
     log.forget(&[0, 2]);
-    let copy = world.storage.get("manifests/job/store/0").await.unwrap().bytes;
+    let copy = world.manifest().await;
     world.client.keep_rows(&world.partition, &log).await.unwrap();
-    world.storage.put("manifests/job/store/0", copy).await.unwrap();
+    world.put_back(copy).await;
     world.client.refresh(&world.partition).await.unwrap();
     assert_right(&mut log.open(&world).await.unwrap()).await;
 }
@@ -265,13 +265,13 @@ async fn an_operators_word_brings_no_deleted_row_back() {
 #[tokio::test(start_paused = true)]
 async fn a_recent_backup_is_taken_up_although_it_is_behind_the_checkpoint() {
     let (world, log) = crashed(Duration::ZERO).await;
-    let backup = world.storage.get("manifests/job/store/0").await.unwrap().bytes;
+    let backup = world.manifest().await;
     for _ in 0..2 {
         log.open(&world).await.unwrap().flush().await.unwrap();
     }
     world.log.state.lock().is_trimmed = true;
     world.log.state.lock().intact_from = Offset(2);
-    world.storage.put("manifests/job/store/0", backup).await.unwrap();
+    world.put_back(backup).await;
     world.client.refresh(&world.partition).await.unwrap();
     assert_right(&mut log.open(&world).await.unwrap()).await;
 }
@@ -279,13 +279,13 @@ async fn a_recent_backup_is_taken_up_although_it_is_behind_the_checkpoint() {
 #[tokio::test(start_paused = true)]
 async fn an_old_one_is_not() {
     let (world, log) = crashed(Duration::ZERO).await;
-    let backup = world.storage.get("manifests/job/store/0").await.unwrap().bytes;
+    let backup = world.manifest().await;
     let mut task = log.open(&world).await.unwrap();
     task.flush().await.unwrap();
     world.env.sleep(RETENTION).await;
     drop(task);
     log.forget(&[0, 2]);
-    world.storage.put("manifests/job/store/0", backup).await.unwrap();
+    world.put_back(backup).await;
     world.client.refresh(&world.partition).await.unwrap();
     assert_right(&mut log.open(&world).await.unwrap()).await;
 }
@@ -293,7 +293,7 @@ async fn an_old_one_is_not() {
 #[tokio::test(start_paused = true)]
 async fn nor_if_its_owner_has_run_on_beside_a_hanging_transaction() {
     let (world, log) = crashed(Duration::ZERO).await;
-    let backup = world.storage.get("manifests/job/store/0").await.unwrap().bytes;
+    let backup = world.manifest().await;
     let mut task = log.open(&world).await.unwrap();
     task.flush().await.unwrap();
     *log.hangs_at.lock() = Some(Offset::ZERO);
@@ -301,7 +301,7 @@ async fn nor_if_its_owner_has_run_on_beside_a_hanging_transaction() {
     drop(task);
     log.forget(&[0, 2]);
     *log.hangs_at.lock() = None;
-    world.storage.put("manifests/job/store/0", backup).await.unwrap();
+    world.put_back(backup).await;
     world.client.refresh(&world.partition).await.unwrap();
     assert_right(&mut log.open(&world).await.unwrap()).await;
 }
@@ -330,13 +330,13 @@ async fn an_open_waits_if_a_hanging_transaction_hides_how_far_its_store_is_behin
 #[tokio::test(start_paused = true)]
 async fn so_does_an_owner_that_brings_a_restored_store_up_to_its_last_commit() {
     let (world, log) = crashed(Duration::ZERO).await;
-    let backup = world.storage.get("manifests/job/store/0").await.unwrap().bytes;
+    let backup = world.manifest().await;
     let mut task = log.open(&world).await.unwrap();
     task.flush().await.unwrap();
     world.env.sleep(RETENTION).await;
     log.forget(&[0, 2]);
     *log.hangs_at.lock() = Some(Offset(2));
-    world.storage.put("manifests/job/store/0", backup).await.unwrap();
+    world.put_back(backup).await;
     world.client.refresh(&world.partition).await.unwrap();
     task.put(Store(0), b"later", b"value", Timestamp(1)).unwrap();
     task.commit(1).await.unwrap();
@@ -404,8 +404,7 @@ async fn that_a_log_was_compacted_outlasts_a_drop_and_a_corrupt_manifest() {
     };
     for is_corrupt in [false, true] {
         if is_corrupt {
-            world.corrupt_manifest_and_spare().await;
-            world.network.start(NODE, &world.storage).await;
+            world.lose_manifest().await;
         } else {
             world.client.drop_store(&world.partition).await.unwrap();
         }
@@ -423,14 +422,13 @@ async fn a_backup_knows_of_log_compaction_that_was_turned_on_and_off_after_it() 
     let log = SilentLog::new(&world);
     world.log.state.lock().keeps_deletes = true;
     crash(&world, &log, Duration::ZERO).await;
-    let backup = world.storage.get("manifests/job/store/0").await.unwrap().bytes;
+    let backup = world.manifest().await;
     for keeps_deletes in [false, true] {
         world.log.state.lock().keeps_deletes = keeps_deletes;
         log.open(&world).await.unwrap().flush().await.unwrap();
     }
     log.forget(&[0, 2]);
-    world.storage.put("manifests/job/store/0", backup).await.unwrap();
-    world.network.start(NODE, &world.storage).await;
+    world.put_back(backup).await;
     assert_right(&mut log.open(&world).await.unwrap()).await;
 }
 

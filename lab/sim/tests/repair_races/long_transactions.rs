@@ -99,15 +99,14 @@ async fn nor_if_its_abort_waits_long_for_the_producers_queue() {
 #[tokio::test(start_paused = true)]
 async fn a_failed_owners_open_transaction_does_not_end_its_catch_up() {
     for hides_epochs in [false, true] {
-        let ((world, mut task), path) =
-            (World::with_owner(hides_epochs).await, "manifests/job/store/0");
-        let backup = world.storage.get(path).await.unwrap().bytes;
-        world.corrupt_manifest_and_spare().await;
+        let (world, mut task) = World::with_owner(hides_epochs).await;
+        let backup = world.manifest().await;
+        world.lose_manifest().await;
         commit_a_row(&mut task).await;
         write_rows(&mut task, 0);
         world.network.start(NODE, &world.storage).await;
         world.env.sleep(HOUR).await;
-        world.storage.put(path, backup).await.unwrap();
+        world.put_back(backup).await;
         world.client.refresh(&world.partition).await.unwrap();
         world.assert_catches_up().await;
         assert_eq!(world.verify().await.unwrap().rows, 100 + 1);

@@ -2,7 +2,7 @@
 
 use tidemark_protocol::SnapshotId;
 
-use super::spares::save;
+use super::restores::save;
 use super::*;
 
 #[tokio::test(start_paused = true)]

@@ -256,10 +256,7 @@ async fn nor_one_that_is_kept_for_a_replay_which_begins_meanwhile() {
 async fn a_trim_stops_the_replay_of_a_store_whose_manifest_was_corrupt() {
     for (has_begun, start) in [(false, 0), (false, 3), (true, 1), (true, 3)] {
         let world = filled(true).await;
-        world.corrupt_manifest_and_spare().await;
-        for node in [NODE, "standby"] {
-            world.network.start(node, &world.storage).await;
-        }
+        world.lose_manifest().await;
         world.env.sleep(PAST_GRACE).await;
         if has_begun {
             begin_rebuild(&world).await
@@ -278,18 +275,6 @@ async fn a_trim_stops_the_replay_of_a_store_whose_manifest_was_corrupt() {
         world.client.drop_store(&world.partition).await.unwrap();
         assert_eq!(rows_after_open(&world).await, 1);
     }
-}
-
-/// The rebuild then learns of no corruption: only the write of its drop meets that.
-#[tokio::test(start_paused = true)]
-async fn so_it_does_if_the_primary_still_has_that_manifest_in_memory() {
-    let world = filled(true).await;
-    world.corrupt_manifest_and_spare().await;
-    drop_for_rebuild(&world).await;
-    world.log.state.lock().trim_to(3);
-    assert!(matches!(world.open(&world.log).await, Err(Error::Corrupt(_))), "rows are lost");
-    world.client.drop_store(&world.partition).await.unwrap();
-    assert_eq!(rows_after_open(&world).await, 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -314,17 +299,14 @@ async fn a_store_whose_manifest_is_corrupt_is_not_rebuilt_from_another_log() {
                 world.rebuild().await.unwrap();
             }
         }
-        let manifest = world.storage.get("manifests/job/store/0").await.unwrap().bytes;
-        world.corrupt_manifest_and_spare().await;
-        for node in [NODE, "standby"] {
-            world.network.start(node, &world.storage).await;
-        }
+        let manifest = world.manifest().await;
+        world.lose_manifest().await;
         world.log.state.lock().id = 9;
         let refused = world.rebuild().await;
         assert!(matches!(&refused, Err(Error::Corrupt(why)) if why.contains("another log")));
         world.env.sleep(PAST_GRACE).await;
         world.log.state.lock().id = 0;
-        world.storage.put("manifests/job/store/0", manifest).await.unwrap();
+        world.put_back(manifest).await;
         assert_whole(&world).await;
     }
 }
@@ -371,24 +353,12 @@ async fn a_second_drop_keeps_a_replay_that_is_durable_past_its_predecessor() {
 #[tokio::test(start_paused = true)]
 async fn half_a_replay_is_not_put_back_in_place_of_a_corrupt_manifest() {
     let world = filled(true).await;
-    world.corrupt_manifest_and_spare().await;
+    world.lose_manifest().await;
     begin_rebuild(&world).await;
     drop_for_rebuild(&world).await;
     world.log.state.lock().trim_to(3);
     let opened = world.open(&world.log).await.err();
     assert!(matches!(&opened, Some(Error::Corrupt(why)) if why.contains("was corrupt before")));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_rebuild_keeps_the_ceiling_that_a_primary_still_has_of_a_corrupt_manifest() {
-    let world = filled(true).await;
-    let (partition, settings) = (&world.partition, Some(Settings::default()));
-    world.client.rebuild(partition, &world.log, settings, Some(Timestamp(5))).await.unwrap();
-    let ceiling = async || world.client.describe(partition).await.unwrap().ceiling;
-    let before = ceiling().await.unwrap();
-    world.corrupt_manifest_and_spare().await;
-    world.rebuild().await.unwrap();
-    assert_eq!(ceiling().await, Some(before));
 }
 
 #[tokio::test(start_paused = true)]

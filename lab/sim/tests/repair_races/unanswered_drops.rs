@@ -5,8 +5,6 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use super::*;
 
-const MANIFEST: &str = "manifests/job/store/0";
-
 /// Passes every request on, but only so many messages of replies.
 struct DeafNetwork(Arc<AtomicUsize>, Arc<PerfectNetwork>);
 
@@ -137,18 +135,13 @@ async fn send_again(world: &World, mut messages: Vec<Requests>) {
     _ = world.env.timeout(30 * SLOW, replies.count()).await;
 }
 
-async fn corrupt_and_restart(world: &World) {
-    world.corrupt_manifest_and_spare().await;
-    world.network.start(NODE, &world.storage).await;
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_late_copy_of_a_drop_spares_the_store_once_it_is_restored() {
-    let world = World::new().await;
+    let (world, id) = (World::new().await, tidemark_protocol::SnapshotId::new(1).unwrap());
     world.write().await;
-    let backup = world.storage.get(MANIFEST).await.unwrap().bytes;
+    world.open(&world.log).await.unwrap().snapshot(0, id).await.unwrap();
     let messages = recorded_drop(&world).await;
-    world.storage.put(MANIFEST, backup).await.unwrap();
+    world.client.restore(&world.partition, id).await.unwrap();
     assert!(world.client.refresh(&world.partition).await.unwrap().exists);
     send_again(&world, messages).await;
     assert!(world.client.refresh(&world.partition).await.unwrap().exists);
@@ -160,11 +153,11 @@ async fn it_spares_a_later_store_whose_manifest_is_corrupt() {
         let world = World::new().await;
         world.write().await;
         if was_corrupt {
-            corrupt_and_restart(&world).await;
+            world.lose_manifest().await;
         }
         let messages = recorded_drop(&world).await;
         world.write().await;
-        corrupt_and_restart(&world).await;
+        world.lose_manifest().await;
         let found = async || world.client.refresh(&world.partition).await;
         assert!(matches!(found().await, Err(Error::Corrupt(_))));
         send_again(&world, messages).await;

@@ -40,15 +40,20 @@ impl Sequence<'_> {
             _ = task.flush().await;
         }
         self.site.cluster.nodes[0].kill().await;
-        let mut paths = self.list("files", &format!("/{partition}/")).await?;
-        if self.random.u32(..4) == 0 {
-            paths = self.list("manifests", &format!("/{partition}")).await?;
-            let spares = self.list("spares", &format!("/{partition}")).await?;
-            if self.random.bool() && !paths.is_empty() {
-                self.damage(&spares).await?;
-            }
-        }
-        if self.damage(&paths).await? {
+        let (cluster, is_manifest) = (&self.site.cluster, self.random.u32(..8) == 0);
+        let is_hit = if is_manifest && cluster.manifest(&partition).await.is_ok() {
+            cluster.lose_manifest(&partition.to_string()).await?;
+            cluster.nodes[0].kill().await;
+            self.site.events.push(format!("the manifest of {partition} is lost"));
+            true
+        } else if let Some(path) = self.random.choice(cluster.pieces(&partition).await?) {
+            cluster.corrupt_piece(&partition, &path).await?;
+            self.site.events.push(format!("{path} is damaged in both copies of its bundle"));
+            true
+        } else {
+            self.damage(&self.list("files", &format!("/{partition}/")).await?).await?
+        };
+        if is_hit {
             self.model.doubt_copies(None, &partition);
             self.model.may_be_lost.insert(partition.clone());
         }

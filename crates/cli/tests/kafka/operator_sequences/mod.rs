@@ -23,10 +23,7 @@ use self::site::Site;
 use crate::fixture::World;
 
 const SEEDS: Range<u64> = 0..8;
-/// From this one on, the node commits in bundles.
-const FIRST_BUNDLE_SEED: u64 = 1000;
-const BUNDLE_SEEDS: Range<u64> = FIRST_BUNDLE_SEED..FIRST_BUNDLE_SEED + 3;
-const SEEDS_AT_ONCE: usize = 11;
+const SEEDS_AT_ONCE: usize = 8;
 const STEPS: usize = 40;
 
 /// One seed's run.
@@ -90,7 +87,7 @@ impl Sequence<'_> {
 /// How often each command ended in each way, or the violation with all that led to it.
 async fn run_seed(world: &World, seed: u64, steps: usize) -> Result<BTreeMap<String, u32>, String> {
     let mut sequence = Sequence {
-        site: Site::start(world, seed >= FIRST_BUNDLE_SEED).await,
+        site: Site::start(world, seed.is_multiple_of(2)).await,
         model: Model::default(),
         random: Rng::with_seed(seed),
         job_names: ["a", "b", "c", "d"].map(|name| format!("s{seed}{name}")),
@@ -106,7 +103,7 @@ async fn run_seed(world: &World, seed: u64, steps: usize) -> Result<BTreeMap<Str
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn every_confirmed_backup_restores_and_no_command_loses_a_row() {
-    let seeds = std::env::var("SEEDS").map_or(Vec::from_iter(SEEDS.chain(BUNDLE_SEEDS)), |text| {
+    let seeds = std::env::var("SEEDS").map_or(Vec::from_iter(SEEDS), |text| {
         let (first, end) = text.split_once("..").expect("SEEDS is a range, such as 8..100");
         Vec::from_iter(first.parse().unwrap()..end.parse().unwrap())
     });

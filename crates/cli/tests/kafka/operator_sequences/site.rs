@@ -57,7 +57,7 @@ impl Ran {
 }
 
 impl<'a> Site<'a> {
-    pub async fn start(world: &'a World, has_bundles: bool) -> Self {
+    pub async fn start(world: &'a World, has_pieces: bool) -> Self {
         let (dir, binary) = (TempDir::new().unwrap(), std::env::var(UNDER_TEST));
         let words = |text: &str| text.split(' ').map(String::from).collect();
         let mut spec = ClusterSpec {
@@ -68,7 +68,7 @@ impl<'a> Site<'a> {
             node_args: words("--lease 1s --delete-grace 100ms --slots 8 --threads 1"),
             ..ClusterSpec::new(binary.as_deref().unwrap_or(BINARY), dir.path())
         };
-        spec.node_args.extend(has_bundles.then(|| "--bundles".into()));
+        spec.node_args.extend((!has_pieces).then(|| "--piece-size=0".into()));
         let cluster = Cluster::start(spec).await.unwrap();
         let config = Config::new([cluster.nodes[0].address().to_string()]);
         let client = Client::new(Config { timeout: TIMEOUT, ..config });

@@ -350,8 +350,7 @@ impl<'a> Owner<'a> {
         self.task.flush().await?;
         for (store, end) in ends.into_iter().enumerate() {
             let facts = self.world.facts.of(Partition { task: self.index, store });
-            if !facts.was_durable_for(self.task.epoch(self.store_in(store)), end) && !facts.dropped
-            {
+            if end > facts.durable() && !facts.dropped {
                 self.world
                     .violate("flush returned too early", format!("task {} at {end}", self.index));
             }

@@ -103,11 +103,6 @@ public final class DevCluster implements AutoCloseable {
     return URI.create(cluster.get("pages").get(0).asText()).getAuthority();
   }
 
-  /** Where the stand-in for S3 serves an object of the cluster's bucket. */
-  URI object(String path) {
-    return URI.create("http://" + cluster.get("s3").get("address").asText() + "/tidemark/" + path);
-  }
-
   public ClientConfig config(long memoryBytes) {
     return new ClientConfig(nodes(), memoryBytes, Duration.ofMillis(10), LIMIT, Credentials.NONE);
   }
