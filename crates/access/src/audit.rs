@@ -98,7 +98,6 @@ fn describe(request: &Body) -> Option<(&'static str, &Option<wire::Partition>, O
         Body::Restore(it) => ("restore", &it.partition, snapshot(it.id)),
         Body::Verify(it) => ("verify", &it.partition, None),
         Body::Drain(_) => ("drain", &None, None),
-        Body::RaiseFormat(it) => ("raise-format", &None, Some(format!("to {}", it.format))),
         Body::LimitCompactions(it) => {
             ("limit-compactions", &None, it.bytes_per_s.map(|it| format!("{it} bytes a second")))
         }

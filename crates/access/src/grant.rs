@@ -102,7 +102,7 @@ fn need(request: &request::Body) -> Need<'_> {
         // It reaches only the views of the caller's own stream.
         Body::Unpin(_) => Need::Nothing,
         Body::Status(_) => Need::Cluster(Monitor),
-        Body::Drain(_) | Body::LimitCompactions(_) | Body::RaiseFormat(_) => Need::Cluster(Admin),
+        Body::Drain(_) | Body::LimitCompactions(_) => Need::Cluster(Admin),
         Body::Follow(_) | Body::ScanForOrphans(_) | Body::Probe(_) => Need::Cluster(Node),
     }
 }

@@ -32,7 +32,7 @@ use crate::scrub::Scrubber;
 use crate::seal::is_sealed;
 use crate::windows::Windows;
 
-/// It is set before the member is given a slot.
+/// Unset for a member without trees.
 type Old<'a> = &'a OnceLock<Box<dyn OldManifests>>;
 
 pub(crate) struct Writer {
@@ -298,7 +298,7 @@ impl Writer {
         if terms.is_empty() {
             return true;
         }
-        let old = old.get().expect("a node's trees have been connected");
+        let Some(old) = old.get() else { return false };
         let is_wanted = |slot| self.ledger.lock().is_given(slot, terms[&slot]);
         let load = |slot, entries: &Entries| {
             self.ledger.lock().load(slot, terms[&slot], Some(entries));

@@ -100,8 +100,6 @@ pub(crate) const DRAIN_CALL_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const MAX_CONCURRENT_TASKS: usize = 32;
 /// Partitions that `drop` drops at once.
 pub(crate) const MAX_CONCURRENT_DROPS: usize = 32;
-/// How many partitions `raise-format` gives their spares at once.
-pub(crate) const MAX_CONCURRENT_SPARES: usize = 16;
 /// A snapshot pauses a job for at most `--timeout` divided by this.
 #[cfg(feature = "kafka")]
 pub const PAUSE_SHARE_OF_TIMEOUT: u32 = 2;

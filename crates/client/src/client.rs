@@ -83,7 +83,7 @@ impl Client {
     }
 
     /// Deletes the partition's rows and fences its owner. After [`Error::Reopen`] that may happen all the same.
-    /// Its snapshots stay, unless its manifest and its spare are corrupt.
+    /// Its snapshots stay, unless its manifest is lost.
     pub async fn drop_store(&self, partition: &PartitionId) -> Result<(), Error> {
         self.drop_with(partition, None, None).await?;
         self.finish_drop(partition).await.map_err(|error| error.after_drop(partition))

@@ -7,7 +7,6 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use tidemark_bundle::Bundles;
 use tidemark_env::{Env, Instant};
-use tidemark_protocol::Format;
 use tidemark_protocol::wire::Trouble;
 use tidemark_storage::{Object, Storage, Tag};
 use tokio::sync::{Notify, watch};
@@ -38,8 +37,7 @@ pub(crate) struct Shared {
     pub env: Env,
     pub storage: Storage,
     pub config: Config,
-    /// If the bucket has bundles.
-    pub bundles: Option<Bundles>,
+    pub bundles: Bundles,
     pub state: RwLock<ClusterState>,
     /// `state` is never locked while this is.
     pub review: Mutex<Review>,
@@ -58,8 +56,6 @@ pub(crate) struct ClusterState {
     pub tag: Option<Tag>,
     /// The version and the nonce of the last one that its bundles were given.
     pub followed: (u64, u64),
-    /// The highest that it knows to have a marker.
-    pub format: Format,
     /// Set while the node has a lease object that it has not lost.
     pub id: Option<MemberId>,
     /// The node's index among the placement's members, once it is admitted.
@@ -110,7 +106,6 @@ impl Shared {
     pub fn update(&self, change: impl FnOnce(&mut ClusterState)) {
         let mut state = self.state.write();
         change(&mut state);
-        state.format = state.format.max(Format::new(state.placement.marked_format));
         let member = state.id.and_then(|id| state.placement.index_of(id));
         let mut moving = state.placement.slots.iter().filter(|slot| slot.moving.is_some());
         let involved = moving.any(|slot| Some(slot.primary) == member || slot.target() == member);
@@ -126,10 +121,10 @@ impl Shared {
             self.cluster.0.store(state.placement.cluster, Relaxed);
         }
         // Under the lock, so that no lease tells of a placement that the writer of bundles has not seen.
-        if let Some((bundles, placement)) = self.bundles.as_ref().zip(state.own_placement())
+        if let Some(placement) = state.own_placement()
             && state.followed != (placement.version, placement.nonce)
         {
-            bundles.follow(placement.roster());
+            self.bundles.follow(placement.roster());
             state.followed = (placement.version, placement.nonce);
         }
         self.changed.send_replace(state.placement.version);

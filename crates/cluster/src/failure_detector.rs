@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_env::Instant;
+use tidemark_protocol::Format;
 use tidemark_protocol::wire::Trouble;
 use tidemark_storage::{Listed, Object, Tag};
 
@@ -176,7 +177,7 @@ impl FailureDetector {
     pub fn founder(&self, placement: &Placement) -> Option<MemberId> {
         let waits =
             |id: MemberId| id.born >= placement.admits_from && placement.index_of(id).is_none();
-        let mut live = self.entries.iter().filter(|(_, it)| !it.is_late() && !it.is_revoked());
+        let mut live = self.entries.iter().filter(|(_, it)| !it.is_late() && it.may_plan());
         live.find(|&(&id, _)| waits(id)).map(|(&id, _)| id)
     }
 
@@ -197,7 +198,7 @@ impl FailureDetector {
         let waits = |id: &&MemberId| id.born >= placement.admits_from && !listed.contains(id);
         let ranked = listed.iter().chain(self.entries.keys().filter(waits));
         let entry = |id| self.entries.get(id);
-        let is_alive = |senior: &&Observation| !senior.is_revoked() && !senior.is_overdue();
+        let is_alive = |senior: &&Observation| senior.may_plan() && !senior.is_overdue();
         let seniors = ranked.clone().take_while(|&&id| id != me);
         // The first few that are not admitted watch too: the placement may be a past cluster's.
         let peers = seniors.clone().skip(if listed.contains(&me) { 0 } else { listed.len() });
@@ -217,6 +218,11 @@ impl FailureDetector {
 impl Observation {
     pub fn is_revoked(&self) -> bool {
         self.lease.as_ref().is_some_and(|lease| lease.revoked)
+    }
+
+    /// A node of an earlier release takes a lease if the placement is lost, but founds no cluster.
+    fn may_plan(&self) -> bool {
+        self.lease.as_ref().is_none_or(|it| !it.revoked && it.newest_format() >= Format::NEWEST)
     }
 
     pub fn is_stale(&self) -> bool {

@@ -1,6 +1,6 @@
 //! How leases and the placement are stored: a format byte, a protobuf message, and a checksum of both.
 //!
-//! Leases have format 1 in any cluster. The placement has the cluster's.
+//! Leases have format 1, so that every release can wait them out. The placement has the cluster's.
 
 use bytes::Bytes;
 use prost::Message;

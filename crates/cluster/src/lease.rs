@@ -129,7 +129,7 @@ pub(crate) struct Lease {
     /// those tasks would do.
     #[prost(bool, tag = "27")]
     pub holds_tasks_back: bool,
-    /// While it fills its disk for reads: how much each of its slots still lacks, in percent. Empty at format 1.
+    /// While it fills its disk for reads: how much each of its slots still lacks, in percent.
     #[prost(btree_map = "uint32, uint32", tag = "28")]
     pub unfilled: BTreeMap<u32, u32>,
     /// It is `full`, but its standbys can give way to more primaries.
@@ -141,9 +141,6 @@ pub(crate) struct Lease {
     /// See [`Host::has_headroom`](crate::Host::has_headroom).
     #[prost(bool, tag = "40")]
     pub has_headroom: bool,
-    /// Its node commits in bundles.
-    #[prost(bool, tag = "50")]
-    pub uses_bundles: bool,
     /// The number of its last confirmed bundle.
     #[prost(uint64, tag = "51")]
     pub last_bundle: u64,

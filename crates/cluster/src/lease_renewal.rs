@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join};
-use tidemark_bundle::{Bundles, Report};
+use tidemark_bundle::Report;
 use tidemark_protocol::Format;
 use tidemark_protocol::wire::Trouble;
 use tidemark_storage::{Swap, Tag};
@@ -25,10 +25,7 @@ pub(crate) async fn until_drained(shared: &Shared, host: &dyn Host) {
     let (probation, mut pause) = (Limits::of(config.lease).probation, Duration::ZERO);
     while !shared.state.read().is_draining {
         // A member whose storage fails would only be revoked again.
-        if review.lock().verdict != Trouble::StorageFails
-            && shared.refresh().await
-            && !shared.has_other_layout()
-        {
+        if review.lock().verdict != Trouble::StorageFails && shared.refresh().await {
             let born = shared.state.read().placement.version;
             let id = MemberId { born, random: shared.env.random() };
             shared.register(id).await;
@@ -111,11 +108,10 @@ impl Renewer<'_> {
         let is_failing = is_failure(self.shared.review.lock().verdict);
         let may_have_slots = || state.index.is_some_and(has_slots) || self.is_blind();
         // Only a seal can take the slots from a member whose bundles fail.
-        let cannot_commit = self.blocked_renewals > BLOCKED_RELEASE_RENEWALS
-            || self.shared.bundles.as_ref().is_some_and(Bundles::is_stopped);
+        let cannot_commit =
+            self.blocked_renewals > BLOCKED_RELEASE_RENEWALS || self.shared.bundles.is_stopped();
         placement.is_barred(self.id)
             || cannot_commit
-            || self.shared.is_of_other_layout(placement)
             || (is_failing && may_have_slots())
             || (state.is_draining && !state.index.is_some_and(is_needed))
     }
@@ -135,7 +131,7 @@ impl Renewer<'_> {
                 state.placement.clone(),
                 [state.is_draining, state.is_restarting, state.drain_timed_out],
                 is_unproven,
-                self.shared.bundles.as_ref().map(Bundles::report).unwrap_or_default(),
+                self.shared.bundles.report(),
             )
         };
         self.note_bundles(&bundles);
@@ -178,11 +174,7 @@ impl Renewer<'_> {
             newest_format_number: Format::NEWEST.number(),
             loads,
             sizes: self.tracker.sizes(),
-            unfilled: if placement.format() > Format::V1 {
-                self.tracker.unfilled()
-            } else {
-                [].into()
-            },
+            unfilled: self.tracker.unfilled(),
             idle: self.tracker.idle(),
             // Only a drain reads it, and counting visits every replica.
             pending_loads: if placement.members.iter().any(|it| it.draining) {
@@ -194,7 +186,6 @@ impl Renewer<'_> {
             holds_tasks_back: self.tracker.stalls_writes(env.now(), self.host.refused_segments())
                 || self.host.is_filling_for_reads(),
             warm,
-            uses_bundles: self.shared.bundles.is_some(),
             last_bundle: bundles.confirmed,
             at_home: bundles.at_home,
         }
@@ -236,7 +227,7 @@ impl Renewer<'_> {
     }
 
     fn step_down(&self) {
-        self.shared.bundles.iter().for_each(Bundles::stop);
+        self.shared.bundles.stop();
         self.shared.update(|state| (state.id, state.lease_ends) = (None, LeaseTime::default()));
     }
 

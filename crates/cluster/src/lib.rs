@@ -13,16 +13,16 @@
 //! A node that restarts, or whose lease is revoked, joins as a new *member*. The placement lists
 //! members in the order of their admission, the most *senior* first, and slots name them by index.
 //!
-//! If nodes commit in bundles (`bundle_switch`), the planner seals a member before it names a successor (`succession`),
+//! The planner seals a member before it names a successor (`succession`),
 //! and the placement has each slot's earlier primaries (`sources`).
 //!
-//! The placement also has the cluster's `format_version`, which keeps nodes out that are too old.
+//! The placement also has the cluster's `format_version`, which keeps nodes out that are too old. An `upgrade` ends
+//! a cluster of an earlier format.
 //!
 //! The bucket may be a copy, whose placement and leases are those of another, live cluster. So a node
 //! uses a placement's addresses only once that cluster has admitted it. Until then it can only wait
 //! for every member to be revoked, and then found a cluster with a new id.
 
-mod bundle_switch;
 mod cluster_state;
 mod constants;
 mod drain_progress;
@@ -49,7 +49,6 @@ mod succession;
 mod upgrade;
 mod windowed_mean;
 
-pub use crate::bundle_switch::uses_bundles;
 pub use crate::cluster_state::ClusterId;
 pub use crate::host::{Host, NODE_CAPACITY, ProbeOutcome, Role, Room, TaskReport, Term};
 pub use crate::member::{Config, Member};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidemark_bundle::Bundles;
 use tidemark_env::{Env, Spawned};
-use tidemark_protocol::{Format, Refusal, TaskId, wire};
+use tidemark_protocol::{Format, TaskId, wire};
 use tidemark_storage::Storage;
 use tokio::sync::{Notify, watch};
 
@@ -39,10 +39,6 @@ pub struct Config {
     /// For how long its slots are reserved for it after it has stopped or died.
     /// Zero, the default, is for a node whose disk cache does not outlast it.
     pub restart_timeout: Duration,
-    /// Founds a cluster whose nodes commit all their partitions together, so that requests and recoveries do not
-    /// grow with partitions. Only a new bucket heeds it. It is off since older buckets cannot be migrated yet, and
-    /// format 4 may still change. Turn it on for a new cluster with thousands of partitions. See journal/bundles.md.
-    pub bundles: bool,
     /// The operator's word that a bucket of an earlier format is to be upgraded, which cannot be undone.
     pub may_upgrade: bool,
 }
@@ -63,7 +59,6 @@ impl Config {
             drain_timeout: DEFAULT_DRAIN_TIMEOUT,
             restart_timeout: Duration::ZERO,
             may_upgrade: false,
-            bundles: true,
         }
     }
 }
@@ -76,21 +71,16 @@ pub struct Member {
 }
 
 impl Member {
-    /// Starts joining, in the background.
+    /// Starts joining, in the background, and has `bundles` follow the placement.
     ///
     /// # Panics
     /// If `config` has no slots or over 32,768, or a lease of under a millisecond.
-    pub fn join(env: Env, storage: Storage, config: Config, host: Arc<dyn Host>) -> Self {
-        Self::join_with(env, storage, config, host, None)
-    }
-
-    /// As [`Member::join`]. If the bucket [`uses_bundles`](crate::uses_bundles), it has `bundles` follow the placement.
-    pub fn join_with(
+    pub fn join(
         env: Env,
         storage: Storage,
         config: Config,
         host: Arc<dyn Host>,
-        bundles: Option<Bundles>,
+        bundles: Bundles,
     ) -> Self {
         assert!(
             (1..=MAX_SLOTS).contains(&(config.slots as usize)) && config.lease.as_millis() > 0,
@@ -114,10 +104,6 @@ impl Member {
                     shared.renew_now.notify_one();
                     std::future::pending().await
                 };
-                let keep_format = async {
-                    shared.read_format_markers().await;
-                    shared.keep_marked_format().await
-                };
                 tokio::select! {
                     biased;
                     () = lease_renewal::until_drained(&shared, &*host) => {}
@@ -127,7 +113,6 @@ impl Member {
                     () = review::run(&shared, &*host) => {}
                     () = succession::sweep_loop(&shared) => {}
                     () = time_drain => {}
-                    () = keep_format => {}
                 }
                 shared.update(|state| (state.left, state.planning) = (true, false));
             }
@@ -174,24 +159,9 @@ impl Member {
         &self.shared.cluster
     }
 
-    /// Which fields this node may write to the bucket. It never falls.
-    pub fn format(&self) -> Format {
-        self.shared.state.read().format
-    }
-
-    /// Before a request that needs `format`: another node may just have raised it.
-    pub async fn look_for_format(&self, format: Format) -> Result<(), Refusal> {
-        if self.format() >= format { Ok(()) } else { Box::pin(self.shared.refresh_format()).await }
-    }
-
     /// Reads the placement now. That waits out an outage of storage.
     pub async fn refresh_placement(&self) {
         Box::pin(self.shared.refresh()).await;
-    }
-
-    /// Raises the cluster's format for good, unless a node that has a lease cannot read `format`.
-    pub async fn raise_format(&self, format: Format) -> Result<(), Refusal> {
-        self.shared.raise_format(format).await
     }
 
     /// By the newest placement seen, whether or not the lease runs.
@@ -335,7 +305,7 @@ impl Member {
             absent: state.own_placement().map(|it| it.absent_nodes()).unwrap_or_default(),
             metrics: Default::default(),
             cluster: state.cluster.unwrap_or(0),
-            format: state.format.number(),
+            format: Format::NEWEST.number(),
             newest_format: Format::NEWEST.number(),
         }
     }

@@ -36,18 +36,13 @@ pub(crate) struct Placement {
     /// See [`Placement::format`]. Format 1 has no such field.
     #[prost(uint32, tag = "7")]
     pub format_number: u32,
-    /// The highest format whose marker is written, so that nodes may use it. Or 0.
-    #[prost(uint32, tag = "8")]
-    pub marked_format: u32,
-    /// The nodes that slots are reserved for. None at format 1.
+    // Tag 8 is retired.
+    /// The nodes that slots are reserved for.
     #[prost(message, repeated, tag = "9")]
     pub absences: Vec<Absence>,
     /// Stands for `slots` in storage, from format 2 on. Always empty in memory.
     #[prost(bytes = "bytes", tag = "10")]
     pub packed_slots: Bytes,
-    /// Its members commit in bundles.
-    #[prost(bool, tag = "11")]
-    pub uses_bundles: bool,
     /// The earlier primaries whose bundles the present ones may need.
     #[prost(message, repeated, tag = "12")]
     pub sources: Vec<Source>,
@@ -105,7 +100,7 @@ pub(crate) struct MemberEntry {
     pub lease_ms: u64,
     #[prost(bool, tag = "4")]
     pub draining: bool,
-    /// Empty if it has none, and at format 1.
+    /// Empty if it has none.
     #[prost(string, tag = "5")]
     pub zone: String,
 }
@@ -217,7 +212,15 @@ impl Slot {
 }
 
 impl Placement {
+    /// Only the upgrade has a use for one of an earlier format.
     pub fn read(bytes: &[u8]) -> Result<Self, Corrupt> {
+        let placement = Self::read_any_format(bytes)?;
+        (placement.format() == Format::NEWEST)
+            .then_some(placement)
+            .ok_or(Corrupt("it has an earlier format"))
+    }
+
+    pub fn read_any_format(bytes: &[u8]) -> Result<Self, Corrupt> {
         let mut placement: Self = decode(bytes)?;
         let packed = std::mem::take(&mut placement.packed_slots);
         if !packed.is_empty() {
@@ -228,31 +231,20 @@ impl Placement {
 
     pub fn encode(&self) -> Bytes {
         assert_eq!(self.check(), Ok(()));
-        let mut stored = self.clone();
-        if self.format() > Format::V1 {
-            let slots = std::mem::take(&mut stored.slots);
-            stored.packed_slots = packed_slots::pack(slots, self.members.len() as u32);
-        }
-        encode_in(self.format(), &stored)
+        let mut stored = Self { format_number: Format::NEWEST.number(), ..self.clone() };
+        let slots = std::mem::take(&mut stored.slots);
+        stored.packed_slots = packed_slots::pack(slots, self.members.len() as u32);
+        encode_in(Format::NEWEST, &stored)
     }
 
-    /// What a node must be able to read, to be a member.
+    /// In which it was stored.
     pub fn format(&self) -> Format {
         Format::new(self.format_number)
-    }
-
-    /// For a format whose marker is written.
-    pub fn with_format(self, format: Format) -> Self {
-        let number = if format > Format::V1 { format.number() } else { 0 };
-        Self { format_number: number, marked_format: number, ..self }
     }
 
     pub fn check(&self) -> Result<(), Corrupt> {
         if self.format() > Format::NEWEST {
             return Err(UNKNOWN_FORMAT);
-        }
-        if self.marked_format > self.format_number {
-            return Err(Corrupt("it lets nodes use a format that not all can read"));
         }
         // It would refuse every new id, and nodes would draw one after another without a pause.
         if self.admits_from > self.version {

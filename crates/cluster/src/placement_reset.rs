@@ -19,6 +19,7 @@ use crate::lease::{self, Lease, MemberId};
 use crate::overlapping_retry::if_found;
 use crate::placement::{self, MemberEntry, Placement, Slot};
 use crate::sources::floors;
+use crate::upgrade::is_old;
 
 /// What is stored as the placement.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,6 +28,8 @@ pub enum Stored {
     Sound,
     /// The cluster has the format of a later release.
     Unknown,
+    /// The cluster has the format of an earlier release.
+    Old,
     /// It is corrupt, missing, or older than one that a member has seen.
     Lost(Loss),
 }
@@ -43,6 +46,9 @@ pub struct Loss {
 pub async fn examine_placement(storage: &Storage) -> Result<Stored, Error> {
     if marked_format(storage).await? > Format::NEWEST {
         return Ok(Stored::Unknown);
+    }
+    if is_old(storage).await? {
+        return Ok(Stored::Old);
     }
     // In this order, so that no lease can be of a later time than the placement.
     let paths: Vec<_> = members(storage).await?.into_iter().map(MemberId::path).collect();
@@ -86,7 +92,7 @@ impl Loss {
             env.sleep(config.lease).await;
             match examine_placement(storage).await? {
                 Stored::Lost(loss) => self = loss,
-                Stored::Sound | Stored::Unknown => return Ok(()),
+                Stored::Sound | Stored::Unknown | Stored::Old => return Ok(()),
             }
         }
     }
@@ -95,7 +101,6 @@ impl Loss {
         let ids = members(storage).await?;
         let ended = try_join_all(ids.iter().map(|&id| revoke(env, storage, id))).await?;
         let next = reset_placement(env, config, ids.into_iter().zip(&ended));
-        let next = next.with_format(marked_format(storage).await?.min(Format::NEWEST));
         storage.swap(placement::PATH, self.tag.as_ref(), next.encode()).await.map(drop)
     }
 }

@@ -1,12 +1,10 @@
 //! Watching the leases and, when elected, revoking them and writing the placement.
 
-use std::borrow::Cow;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use tidemark_protocol::Format;
 use tidemark_storage::{Object, Swap, Tag};
 
 use crate::cluster_state::Shared;
@@ -126,7 +124,7 @@ impl<'a> Planner<'a> {
         state.write().troubles = self.detector.troubles(&placement);
         self.revoke_overdue(me, &placement).await;
         let next = match is_listed.then(|| self.recover(me, &placement)).flatten() {
-            Some(reset) => self.with_founding_format(reset, &placement).await,
+            Some(reset) => self.shared.mark_format().await.map(|()| reset),
             None => self.next_placement(me, &placement, is_own).await,
         };
         match next {
@@ -195,10 +193,9 @@ impl<'a> Planner<'a> {
         if !is_own && !present.members.iter().all(has_left) {
             return None;
         }
-        let present = &match is_own {
-            true => Cow::Borrowed(present),
-            false => Cow::Owned(self.with_founding_format(present.clone(), present).await?),
-        };
+        if !is_own {
+            self.shared.mark_format().await?;
+        }
         let reports = entries.iter().filter_map(|(&id, entry)| {
             let lease = entry.lease.as_ref()?;
             // Challenge and response: it repeats a random number that only this bucket holds.
@@ -206,8 +203,7 @@ impl<'a> Planner<'a> {
                 true => lease.cluster == present.cluster,
                 false => lease.founder == Some(me),
             };
-            let verified =
-                (verified || id == me) && lease.uses_bundles == self.shared.bundles.is_some();
+            let verified = verified || id == me;
             Some((id, Report { lease, late: entry.is_late(), verified }))
         });
         let reports = reports.collect();
@@ -223,16 +219,6 @@ impl<'a> Planner<'a> {
             tracing::info!("founding cluster {cluster:016x}");
         }
         Some(Placement { cluster, ..next })
-    }
-
-    /// `None` if this node is too old for the cluster whose placement was lost.
-    async fn with_founding_format(
-        &self,
-        next: Placement,
-        present: &Placement,
-    ) -> Option<Placement> {
-        let format = self.shared.founding_format(present).await;
-        (format <= Format::NEWEST).then(|| next.with_format(format))
     }
 
     /// A watcher reads only the leases that tell it when to take over, and that it would then revoke.

@@ -7,7 +7,6 @@ use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use tidemark_bundle::{Author, authors, head_of, paths_of, register, seal};
 
-use crate::bundle_switch::{objects_show_bundles, report_other_layout};
 use crate::cluster_state::Shared;
 use crate::constants::SWEEP_DELAY;
 use crate::lease::MemberId;
@@ -29,15 +28,14 @@ impl Shared {
             }
             .boxed()
         };
-        self.bundles.as_ref().inspect(|bundles| bundles.connect(Box::new(refresh)));
+        self.bundles.connect(Box::new(refresh));
     }
 
     /// Before the first lease of `id`.
     pub async fn register(&self, id: MemberId) {
-        let Some(bundles) = &self.bundles else { return };
         retry_until_available(&self.env, self.config.lease, || register(&self.storage, id.into()))
             .await;
-        bundles.start(id.into());
+        self.bundles.start(id.into());
     }
 
     /// The placement to follow `present`, if any: what is `planned`, with its sources.
@@ -47,7 +45,7 @@ impl Shared {
         planned: Option<Placement>,
         reports: &Reports<'_>,
     ) -> Option<Placement> {
-        if self.bundles.is_none() || planned.is_none() && present.sources.is_empty() {
+        if planned.is_none() && present.sources.is_empty() {
             return planned;
         }
         let sources = next_sources(present, &planned.as_ref().unwrap_or(present).slots, reports);
@@ -71,17 +69,7 @@ impl Shared {
         planned: Placement,
         reports: &Reports<'_>,
     ) -> Option<Placement> {
-        let (env, lease, uses_bundles) = (&self.env, self.config.lease, self.bundles.is_some());
-        let look = || objects_show_bundles(&self.storage, uses_bundles);
-        let is_as_before =
-            (planned.cluster != 0 || planned.uses_bundles) && planned.uses_bundles == uses_bundles;
-        if !is_as_before && retry_until_available(env, lease, look).await != uses_bundles {
-            report_other_layout();
-            return None;
-        }
-        if !uses_bundles {
-            return Some(planned);
-        }
+        let (env, lease) = (&self.env, self.config.lease);
         let (next, storage) = (&planned, &self.storage.with_limiter());
         let seal_and_read = async |author: Author| {
             let is_joining = next.index_of(author.into()).is_some();
@@ -103,8 +91,7 @@ impl Shared {
         let heads = BTreeMap::from_iter(heads.ok()?.into_iter().flatten());
         let is_migrated = planned.is_migrated
             || retry_until_available(env, lease, || has_old_partitions(&self.storage)).await;
-        let mut next =
-            rebuilt((present, Placement { uses_bundles, is_migrated, ..planned }), &heads, &floors);
+        let mut next = rebuilt((present, Placement { is_migrated, ..planned }), &heads, &floors);
         // Its members were born before the gap. So until they have bundles, the name of one who never joins tells the
         // next founder of their terms.
         if !heads.is_empty() {
@@ -153,11 +140,8 @@ impl Shared {
 /// While the node plans, it deletes the bundles of those who have left. It looks again at doubling intervals, since
 /// their PUTs may land at any time.
 pub(crate) async fn sweep_loop(shared: &Shared) {
-    let Shared { env, state, bundles, .. } = shared;
+    let Shared { env, state, .. } = shared;
     let (mut last_seen, mut age) = (None, 0_u64);
-    if bundles.is_none() {
-        return std::future::pending().await;
-    }
     loop {
         let placement = {
             let state = state.read();

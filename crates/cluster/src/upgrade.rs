@@ -2,16 +2,19 @@
 //! placement. The next founder then finds the old manifests, and each slot's primary migrates them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use futures::FutureExt;
 use futures::future::{try_join_all, try_join3};
 use tidemark_env::Env;
 use tidemark_protocol::Format;
 use tidemark_storage::{Error, Object, ProbeError, Storage, Swap};
+use tokio::sync::Notify;
 
 use crate::Config;
 use crate::constants::RESET_VERSION_GAP;
 use crate::format::{UNKNOWN_FORMAT, decode, encode};
-use crate::format_version::{has_any, marked_format};
+use crate::format_version::marked_format;
 use crate::lease::{Lease, MemberId};
 use crate::overlapping_retry::if_found;
 use crate::placement::{self, Placement};
@@ -56,9 +59,27 @@ pub(crate) async fn has_old_partitions(storage: &Storage) -> Result<bool, Error>
     Ok(try_join3(manifests, spares, fences).await? != (false, false, false))
 }
 
+/// Whether `folder` has an object. It stops at the first, since a listing of all may outlast every attempt.
+async fn has_any(storage: &Storage, folder: &str) -> Result<bool, Error> {
+    let seen = Arc::new(Notify::new());
+    let visit = seen.clone();
+    tokio::select! {
+        biased;
+        () = seen.notified() => Ok(true),
+        walked = storage.walk(folder, Arc::new(move |_| visit.notify_one())) => {
+            walked.map(|()| seen.notified().now_or_never().is_some())
+        }
+    }
+}
+
+/// Whether the bucket has a cluster of an earlier format, which no node has begun to upgrade.
+pub(crate) async fn is_old(storage: &Storage) -> Result<bool, Error> {
+    Ok(find_old(storage).await?.is_some_and(|old| old.format < Format::V4))
+}
+
 async fn find_old(storage: &Storage) -> Result<Option<Old>, Error> {
     let stored = if_found(storage.get(placement::PATH).await)?;
-    let placement = match stored.as_ref().map(|it| Placement::read(&it.bytes)) {
+    let placement = match stored.as_ref().map(|it| Placement::read_any_format(&it.bytes)) {
         Some(Ok(placement)) if placement.format() < Format::V4 => placement,
         Some(Ok(_) | Err(UNKNOWN_FORMAT)) => return Ok(None),
         _ => Placement::default(),
@@ -131,6 +152,5 @@ fn successor<'a>(
     let mut next = reset_placement(env, &Config { slots, ..config.clone() }, leases);
     next.version = next.version.max(old.version.saturating_add(RESET_VERSION_GAP));
     next.members[0].lease_ms = 1;
-    Placement { admits_from: next.version, uses_bundles: true, is_migrated: true, ..next }
-        .with_format(Format::NEWEST)
+    Placement { admits_from: next.version, is_migrated: true, ..next }
 }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tidemark_bundle::{Author, BundleId, Bundles, Error, SEALS};
-use tidemark_cluster::{Config, Host, Member, ProbeOutcome, TaskReport, uses_bundles};
+use tidemark_cluster::{Config, Host, Member, ProbeOutcome, TaskReport};
 use tidemark_env::Env;
 use tidemark_protocol::wire::Probe;
 use tidemark_storage::Storage;
@@ -51,36 +51,30 @@ impl World {
         Storage::new(self.env.clone(), Arc::new(link))
     }
 
-    fn start(&self, slots: u32, has_bundles: bool) -> (Member, Option<Bundles>) {
-        let bundles = has_bundles.then(|| Bundles::new(self.env.clone(), &self.storage()));
+    fn start(&self, slots: u32) -> (Member, Bundles) {
+        let bundles = Bundles::new(self.env.clone(), &self.storage());
         let config = Config { slots, ..Config::new("node:7070".into()) };
         (
-            Member::join_with(
-                self.env.clone(),
-                self.storage(),
-                config,
-                Arc::new(Idle),
-                bundles.clone(),
-            ),
+            Member::join(self.env.clone(), self.storage(), config, Arc::new(Idle), bundles.clone()),
             bundles,
         )
     }
 
     /// A node founds the cluster, runs for a while, and dies. Gives the placement's version and its slots.
     async fn run_founder(&self, slots: u32, seconds: u64) -> (u64, usize) {
-        let (member, bundles) = self.start(slots, true);
+        let (member, bundles) = self.start(slots);
         self.env.timeout(Duration::from_secs(60), member.joined()).await.unwrap();
         let version = *member.placement_version().borrow();
         self.env.sleep(Duration::from_secs(seconds)).await;
-        bundles.unwrap().stop();
+        bundles.stop();
         (version, member.primary_slots().len())
     }
 
     /// The same, but it commits each of the `manifests` in a bundle of its own. Gives the one that it has found.
     async fn run_writer(&self, manifests: &[&'static str]) -> Result<Option<Bytes>, Error> {
-        let (member, bundles) = self.start(4, true);
+        let (member, bundles) = self.start(4);
         self.env.timeout(Duration::from_secs(60), member.joined()).await.unwrap();
-        let (bundles, partition) = (bundles.unwrap(), "job/store/0".parse().unwrap());
+        let partition = "job/store/0".parse().unwrap();
         let commit = async {
             let (claim, entry) = bundles.claim(&partition).await?;
             for &manifest in manifests {
@@ -140,23 +134,7 @@ async fn the_bundles_and_the_number_of_slots_outlast_a_lost_placement() {
     let world = World::new();
     world.run_founder(4, 2).await;
     world.remove(|path| path.starts_with("cluster/"));
-    assert_eq!(uses_bundles(&world.storage(), false).await, Ok(true));
     assert_eq!(world.run_founder(9, 2).await.1, 4);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_node_joins_no_cluster_that_was_founded_the_other_way() {
-    for has_bundles in [false, true] {
-        let world = World::new();
-        let founder = world.start(4, has_bundles).0;
-        world.env.timeout(Duration::from_secs(60), founder.joined()).await.unwrap();
-        let other = world.start(4, !has_bundles).0;
-        world.env.sleep(Duration::from_secs(30)).await;
-        drop(founder);
-        world.env.sleep(Duration::from_secs(30)).await;
-        assert!(!other.is_admitted());
-        assert_eq!(uses_bundles(&world.storage(), !has_bundles).await, Ok(has_bundles));
-    }
 }
 
 #[tokio::test(start_paused = true)]

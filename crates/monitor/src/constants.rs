@@ -78,8 +78,5 @@ pub(crate) const STORAGE_CALL_TIMEOUT: Duration = Duration::from_secs(65);
 /// Manifests that `stores` reads at once.
 pub(crate) const MAX_CONCURRENT_PEEKS: usize = 256;
 
-/// How long a node has to read every lease and to write the placement, beyond the usual timeout.
-pub(crate) const RAISE_FORMAT_TIMEOUT: Duration = Duration::from_secs(30);
-
 /// How long a command waits for the other seeds once one has answered, to see that all are of one cluster.
 pub(crate) const OTHER_SEEDS_PATIENCE: Duration = Duration::from_millis(250);

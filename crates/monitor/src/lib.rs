@@ -18,7 +18,6 @@ mod metric_defs;
 mod metrics;
 mod node_state;
 mod overview;
-mod raise_format;
 mod rates;
 mod slow_reads;
 mod slow_tasks;

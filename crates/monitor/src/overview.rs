@@ -8,7 +8,6 @@ use tidemark_protocol::{Format, Name};
 
 use crate::collect_reports::ClusterReports;
 use crate::findings::{Finding, findings, trouble};
-use crate::raise_format::newest_format;
 use crate::{NodeState, Rates, Severity, TaskSummary, slow_tasks};
 
 /// What an overview should hold.
@@ -182,7 +181,7 @@ fn node(report: &NodeReport) -> NodeSummary {
         planner: status.is_some_and(|status| status.planner),
         page: report.page.clone(),
         version: report.version.clone(),
-        newest_format: newest_format(report),
+        newest_format: Format::new(report.status.as_ref().map_or(0, |it| it.newest_format)),
         uptime_s: report.uptime_s,
         rss_bytes: status.and_then(|status| status.metrics.get("rss_bytes").copied()),
         memory_bytes: report.memory_bytes,

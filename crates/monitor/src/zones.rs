@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_protocol::Format;
 use tidemark_protocol::wire::{AbsentNode, NodeStatus};
 
 use crate::collect_reports::ClusterReports;
@@ -43,10 +42,7 @@ fn misplaced(
 ) -> Option<String> {
     let (zoned, unzoned): (Vec<_>, Vec<_>) =
         nodes.iter().copied().partition(|(_, status)| !status.zone.is_empty());
-    let format = Format::new(zoned.iter().map(|(_, status)| status.format).max()?);
-    if format == Format::V1 && zoned.iter().any(|(_, status)| !status.members.is_empty()) {
-        return Some("--zone has no effect at format 1: run `tidemark raise-format`".into());
-    }
+    zoned.first()?;
     if let Some(nodes) = Names::of("node", unzoned.iter().map(|&(address, _)| address)) {
         let has = nodes.pick("has", "have");
         return Some(format!(
@@ -75,7 +71,7 @@ mod tests {
 
     use super::*;
 
-    fn sentences(zones: &[&str], format: u32, absent: &[(&str, u64)]) -> Vec<String> {
+    fn sentences(zones: &[&str], absent: &[(&str, u64)]) -> Vec<String> {
         let away = |&(zone, awaited_ms): &(&str, u64)| AbsentNode {
             address: "gone".into(),
             zone: zone.into(),
@@ -84,8 +80,7 @@ mod tests {
         let node = |(number, zone): (usize, &&str)| {
             let (address, zone) = (format!("n{number}"), zone.to_string());
             let (absent, members) = (absent.iter().map(away).collect(), vec![address.clone()]);
-            let status =
-                Some(NodeStatus { zone, format, absent, members, ..NodeStatus::default() });
+            let status = Some(NodeStatus { zone, absent, members, ..NodeStatus::default() });
             (address.clone(), NodeReport { address, status, ..NodeReport::default() })
         };
         let reports = zones.iter().enumerate().map(node).collect();
@@ -96,18 +91,17 @@ mod tests {
     #[test]
     fn even_zones_or_none_are_no_finding() {
         for zones in [&["", ""][..], &["a", "a"], &["a", "b"], &["a", "a", "b", "c"]] {
-            assert_eq!(sentences(zones, 2, &[]), [""; 0]);
+            assert_eq!(sentences(zones, &[]), [""; 0]);
         }
     }
 
     #[test]
     fn each_problem_with_zones_or_absent_nodes_gets_one_sentence() {
         for (found, start) in [
-            (sentences(&["a", "b"], 1, &[]), "--zone has no effect at format 1"),
-            (sentences(&["a", ""], 2, &[]), "node n1 has no --zone"),
-            (sentences(&["a", "a", "b"], 2, &[]), "zone a has 2 nodes and all other zones 1"),
-            (sentences(&["a", "a", "b"], 2, &[("b", 9000)]), "node gone is away"),
-            (sentences(&["a", "b"], 2, &[("c", 0)]), "zone c lost all nodes"),
+            (sentences(&["a", ""], &[]), "node n1 has no --zone"),
+            (sentences(&["a", "a", "b"], &[]), "zone a has 2 nodes and all other zones 1"),
+            (sentences(&["a", "a", "b"], &[("b", 9000)]), "node gone is away"),
+            (sentences(&["a", "b"], &[("c", 0)]), "zone c lost all nodes"),
         ] {
             assert!(found.len() == 1 && found[0].starts_with(start), "{found:?}");
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use tidemark_cluster::{Role, end_old_cluster, uses_bundles};
+use tidemark_cluster::{Role, end_old_cluster};
 use tidemark_env::{Env, Spawned};
 use tidemark_protocol::wire;
 use tidemark_rpc::{Network, Service};
@@ -35,12 +35,9 @@ impl Node {
         env.start_pools();
         let probed = config.cluster.lease_storage(&storage);
         probed.probe().await?;
+        probed.probe_reads().await?;
         end_old_cluster(&env, &probed, &config.cluster).await?;
-        let uses_bundles = uses_bundles(&probed, config.cluster.bundles).await?;
-        if uses_bundles {
-            probed.probe_reads().await?;
-        }
-        let wiring = Wiring::new(env.clone(), storage, disk, network, config, uses_bundles);
+        let wiring = Wiring::new(env.clone(), storage, disk, network, config);
         let handlers = Arc::new(wiring.handlers());
         Ok(Self {
             handlers,

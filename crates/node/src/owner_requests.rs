@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tidemark_env::Env;
 use tidemark_protocol::{
-    Epoch, Format, Generation, Incarnation, Offset, PartitionId, Reason, Refusal, wire,
+    ChangelogId, Epoch, Format, Generation, Incarnation, Offset, PartitionId, Reason, Refusal, wire,
 };
 use tidemark_tree::{Replay, Tree};
 
@@ -33,27 +33,11 @@ pub(crate) struct OwnerRequests {
 
 impl OwnerRequests {
     pub async fn open(&self, request: wire::Open) -> Result<wire::Description, Refusal> {
-        let mut open = CheckedOpen::from_wire(&request)?;
-        open.has_streams_rows &= self.claimer.member.format() >= Format::V2;
-        if self.claimer.member.format() < Format::V3 {
-            open.topology.clear();
-            open.notes_catch_up = false;
-        }
-        if open.settings.family.is_some() {
-            self.claimer.member.look_for_format(Format::V4).await?;
-            self.claimer.member.format().require(Format::V4, "a family")?;
-        }
-        let mut primary = self.primary(request.partition.as_ref()).await?;
-        // An operator may have put a manifest in place that needs no replay, and an idle primary has not seen it.
-        if open_and_drop::has_lost_rows(&primary, &open) {
-            let replica = self.registry.named(request.partition.as_ref())?;
-            primary = Box::pin(self.claimer.refreshed_primary(&replica)).await?;
-        }
+        let open = CheckedOpen::from_wire(&request)?;
+        let primary = self.primary(request.partition.as_ref()).await?;
         // Without a log the files that matter are those of the snapshot, which the open brings in.
         if open.start.is_none() {
             self.check_files(&primary).await?;
-        } else {
-            self.claimer.member.look_for_format(Format::V2).await?;
         }
         let description = open_and_drop::open(&primary, &self.counters, &open).await?;
         // With a log too, since a predecessor may have been put back meanwhile.
@@ -70,7 +54,6 @@ impl OwnerRequests {
         let append = CheckedAppend::from_wire(&request)?;
         let replica = self.registry.named(request.partition.as_ref())?;
         let (end, backlog, record_count) = (request.end, request.backlog, append.records.len());
-        let takes_snapshot = request.snapshot != 0;
         drop(request);
         // After a takeover all tails come at once, and their claims may wait seconds for GETs.
         if replica.tree.would_buffers_evict_rows() && replica.primary().is_none() {
@@ -81,9 +64,6 @@ impl OwnerRequests {
         }
         let primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
         self.check_files(&primary).await?;
-        if takes_snapshot {
-            self.claimer.member.look_for_format(Format::V2).await?;
-        }
         let progress = match self.registry.admit_segment(&replica, &append.records) {
             Ok(()) => self.ingest.append(&primary, append).await,
             Err(refusal) => Err(refusal),
@@ -131,14 +111,13 @@ impl OwnerRequests {
         let Some(replica) = with_storage_timeout(&self.env, CLAIM_TIMEOUT, finding).await? else {
             return Ok(wire::Description {
                 settings: Some(Default::default()),
-                format: self.claimer.member.format().number(),
+                format: Format::NEWEST.number(),
                 ..Default::default()
             });
         };
-        let primary = match (request.refresh, request.from_memory) {
-            (true, _) => Box::pin(self.claimer.refreshed_primary(&replica)).await,
-            (false, false) => Box::pin(self.claimer.confirmed_primary(&replica)).await,
-            (false, true) => self.claimer.primary(&replica, IfCorrupt::Refuse).await,
+        let primary = match request.from_memory && !request.refresh {
+            true => self.claimer.primary(&replica, IfCorrupt::Refuse).await,
+            false => Box::pin(self.claimer.confirmed_primary(&replica)).await,
         };
         match primary {
             Err(refusal) if request.refresh && refusal.reason() == Reason::Busy => {
@@ -147,24 +126,15 @@ impl OwnerRequests {
             Ok(primary) if !request.refresh && !request.from_memory => {
                 self.check_files(&primary).await?;
                 Box::pin(self.check_reported_file(&primary)).await?;
-                let description = open_and_drop::describe_for_trim(&primary).map(Box::new)?;
-                let saved = async { primary.writer.wait_for_spare().await.map_err(refusal) };
-                Box::pin(with_storage_timeout(&self.env, CLAIM_TIMEOUT, saved)).await?;
-                Ok(*description)
+                open_and_drop::describe_for_trim(&primary)
             }
             primary => open_and_drop::describe(&*primary?),
         }
     }
 
-    /// With the generation that a drop must name. After a restore, the fence has a higher one than the manifest.
     async fn describe_unloaded(&self, replica: &Replica) -> Result<wire::Description, Refusal> {
-        let fenced = self.fenced_generation(&replica.tree).await?;
         let (stored, _) = self.lister.read(replica.id.clone(), false).await?;
-        Ok(wire::Description {
-            generation: stored.generation.max(fenced.0),
-            is_unloaded: true,
-            ..stored
-        })
+        Ok(wire::Description { is_unloaded: true, ..stored })
     }
 
     pub async fn drop_store(&self, request: wire::DropStore) -> Result<(), Refusal> {
@@ -189,7 +159,7 @@ impl OwnerRequests {
             self.check_changelog(&replica.tree, &changelog_id).await?;
         }
         let fenced = match generation {
-            Some(_) if incarnation == 0 => Some(self.fenced_generation(&replica.tree).await?.0),
+            Some(_) if incarnation == 0 => Some(self.fetch_lost(&replica.tree).await?.0.0),
             _ => None,
         };
         // A corrupt manifest cannot show that the partition has no owner, or which incarnation it is.
@@ -213,16 +183,15 @@ impl OwnerRequests {
         Ok(())
     }
 
-    async fn fenced_generation(&self, tree: &Tree) -> Result<Generation, Refusal> {
-        let fetch = async { tree.fetch_fenced_generation().await.map_err(refusal) };
+    async fn fetch_lost(&self, tree: &Tree) -> Result<(Generation, ChangelogId), Refusal> {
+        let fetch = async { tree.fetch_lost().await.map_err(refusal) };
         with_storage_timeout(&self.env, CLAIM_TIMEOUT, fetch).await
     }
 
-    /// Only its fence can tell from which log a partition with a corrupt manifest was built.
+    /// A partition whose manifest is lost must be rebuilt from its own log.
     async fn check_changelog(&self, tree: &Tree, changelog_id: &[u8]) -> Result<(), Refusal> {
-        let fetch = async { tree.fetch_fenced_changelog().await.map_err(refusal) };
-        let own = with_storage_timeout(&self.env, CLAIM_TIMEOUT, fetch).await?;
-        if !own.is_empty() && own != changelog_id {
+        let (_, own) = self.fetch_lost(tree).await?;
+        if !own.bytes().is_empty() && own.bytes() != changelog_id {
             let why = "it was built from another log than this; to start over, drop the store";
             return Err(Refusal::new(Reason::Mismatch, why));
         }

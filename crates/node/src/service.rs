@@ -9,11 +9,11 @@ use parking_lot::Mutex;
 use tidemark_cluster::ClusterId;
 use tidemark_env::{CpuAccount, Env, Instant, Pool, Spawned};
 use tidemark_protocol::wire::{self, Activity, reply, request};
-use tidemark_protocol::{Format, PartitionId, Reason, Refusal, TaskId};
+use tidemark_protocol::{PartitionId, Reason, Refusal, TaskId};
 use tidemark_rpc::{Binding, PendingAnswer, TaskRead};
-use tidemark_tree::{Forest, Unsettled, manifest_path};
+use tidemark_tree::Forest;
 
-use crate::constants::{PROBE_READ_TIMEOUT, RAISE_FORMAT_TIMEOUT};
+use crate::constants::PROBE_READ_TIMEOUT;
 use crate::counters::Counter;
 use crate::job_locks::JobLocks;
 use crate::lifecycle_phase::{Lifecycle, Phase};
@@ -24,12 +24,11 @@ use crate::read::{
     FilterReader, Found, Read, ReadRequest, Reader, Slot, StreamGate, StreamViews, in_turns,
     prefetch_replicas,
 };
-use crate::refusals::with_storage_timeout;
 use crate::registry::Registry;
 use crate::report::{History, Metrics, Reporter, StoreLister};
 use crate::snapshot_requests::SnapshotRequests;
 use crate::standby::{follow, pass_on};
-use crate::verify::{Verifier, is_transient};
+use crate::verify::Verifier;
 
 const DONE: reply::Body = reply::Body::Done(wire::Done {});
 
@@ -223,7 +222,6 @@ impl tidemark_rpc::Session for Session {
                 node.lifecycle.enter(Phase::Draining);
                 done(Ok(()))
             }
-            Request::RaiseFormat(it) => reply(|()| DONE, raise_format(node, it)),
             Request::LimitCompactions(it) => {
                 node.forest.limit_compactions(it.bytes_per_s);
                 done(Ok(()))
@@ -232,29 +230,9 @@ impl tidemark_rpc::Session for Session {
     }
 }
 
-/// It claims nothing, so it has the primary mend a corrupt manifest.
 async fn peek(node: Arc<Handlers>, peek: wire::Peek) -> Result<wire::Description, Refusal> {
     let partition = PartitionId::from_wire(peek.partition.as_ref())?;
-    let look = || node.lister.peek(partition.clone(), peek.snapshots);
-    let found = look().await;
-    let trouble = match &found {
-        Ok((_, Unsettled::Rows | Unsettled::Entries)) => {
-            format!("the manifest of {partition} differs from its spare")
-        }
-        Err(refusal) if refusal.reason() == Reason::Corrupt => refusal.to_string(),
-        _ => return Ok(found?.0),
-    };
-    let omits_nothing = matches!(found, Ok((_, Unsettled::Rows)));
-    match Box::pin(node.verifier.report(&partition, &manifest_path(&partition))).await {
-        Ok(()) => Ok(look().await?.0),
-        // Its primary may never have the memory to load it, and it must still be listed to be dropped.
-        Err(other) if other.reason() == Reason::Busy && omits_nothing => Ok(found?.0),
-        Err(other) if is_transient(&other) => {
-            let why = format!("{trouble}, and its primary has yet to look for a spare: {other}");
-            Err(Refusal::new(Reason::Unavailable, why))
-        }
-        Err(_) => Ok(found?.0),
-    }
+    node.lister.peek(partition, peek.snapshots).await
 }
 
 fn lock_job(node: &Handlers, request: wire::LockJob) -> Result<wire::JobLock, Refusal> {
@@ -292,11 +270,6 @@ fn reply<T>(
 
 fn done(outcome: Result<(), Refusal>) -> PendingReply {
     reply(|()| DONE, ready(outcome))
-}
-
-async fn raise_format(node: Arc<Handlers>, request: wire::RaiseFormat) -> Result<(), Refusal> {
-    let raise = node.member.raise_format(Format::new(request.format));
-    with_storage_timeout(&node.env, RAISE_FORMAT_TIMEOUT, raise).await
 }
 
 /// Runs on the flush pool: it visits every replica, and reads on this thread would wait.

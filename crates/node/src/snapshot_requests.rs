@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tidemark_env::Env;
 use tidemark_protocol::wire::{self, add_snapshot, take_snapshot};
 use tidemark_protocol::{
-    ChangelogId, Epoch, Format, Invalid, LogEpoch, Offset, PartitionId, Refusal, SnapshotId,
+    ChangelogId, Epoch, Invalid, LogEpoch, Offset, PartitionId, Refusal, SnapshotId,
 };
 use tidemark_tree::{Offered, PartitionMeta, SnapshotImage, SnapshotOffer};
 
@@ -29,11 +29,10 @@ pub(crate) struct SnapshotRequests {
 impl SnapshotRequests {
     pub async fn take(&self, request: wire::TakeSnapshot) -> Result<wire::SnapshotState, Refusal> {
         let wire::TakeSnapshot { partition, id, label, step } = request;
-        let (mut label, step) =
+        let (label, step) =
             label.zip(step).ok_or_else(|| Invalid::new("it lacks a label or a step"))?;
         check_label(&label)?;
         let (primary, id) = self.primary(partition, id).await?;
-        fit_label(&mut label, self.claimer.member.format());
         self.note_lifetime(&primary, &label);
         let snapshot = match step {
             take_snapshot::Step::AskOwnerMs(wait_ms) => {
@@ -75,8 +74,7 @@ impl SnapshotRequests {
         let add = async {
             match step {
                 add_snapshot::Step::Offer(offer) => {
-                    self.offer(&primary, check_offer(id, offer, self.claimer.member.format())?)
-                        .await
+                    self.offer(&primary, check_offer(id, offer)?).await
                 }
                 add_snapshot::Step::Piece(piece) => {
                     primary.writer.copier().write(id, &piece).await.map_err(refusal)?;
@@ -131,23 +129,11 @@ impl SnapshotRequests {
         let id = SnapshotId::new(id).ok_or_else(|| Invalid::new("no snapshot has id 0"))?;
         let replica = self.registry.named(partition.as_ref())?;
         let primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
-        self.claimer.member.look_for_format(Format::V2).await?;
-        self.claimer.member.format().require(Format::V2, "a snapshot")?;
         Ok((primary, id))
     }
 }
 
-/// Leaves out what a cluster of this `format` cannot store.
-fn fit_label(label: &mut wire::SnapshotLabel, format: Format) {
-    let inputs = label.cut.iter_mut().flat_map(|cut| &mut cut.inputs);
-    inputs.filter(|_| format < Format::V3).for_each(|input| input.topic_id.clear());
-}
-
-fn check_offer(
-    id: SnapshotId,
-    mut offer: wire::SnapshotOffer,
-    format: Format,
-) -> Result<SnapshotOffer, Invalid> {
+fn check_offer(id: SnapshotId, offer: wire::SnapshotOffer) -> Result<SnapshotOffer, Invalid> {
     offer.label.as_ref().map_or(Ok(()), check_label)?;
     let image = SnapshotImage::parse(&PartitionId::from_wire(offer.source.as_ref())?, offer.image)
         .map_err(|problem| Invalid::new(format!("the snapshot's image is corrupt: {problem}")))?;
@@ -157,15 +143,8 @@ fn check_offer(
             on_new_log(&image.snapshot().meta, ChangelogId::new(&offer.changelog_id)?, offset)
         }
     };
-    if meta.settings.family.is_some() {
-        format.require(Format::V4, "a family").map_err(|refusal| Invalid::new(refusal.message))?;
-    }
     // The next open sets it anew.
     meta.catch_up_end = Offset::ZERO;
-    if format < Format::V3 {
-        meta.topology.clear();
-    }
-    offer.label.iter_mut().for_each(|label| fit_label(label, format));
     // A temporary copy is no part of a named snapshot, and so takes no name.
     let is_complete =
         offer.label.as_ref().map_or(image.snapshot().is_complete, |label| label.partitions > 0);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidemark_cluster::Role;
 use tidemark_env::Env;
 use tidemark_protocol::wire::{self, request};
-use tidemark_protocol::{Format, PartitionId, Reason, Refusal};
+use tidemark_protocol::{PartitionId, Reason, Refusal};
 use tidemark_rpc::{CallError, Lane};
 use tidemark_tree::{manifest_path, partition_of};
 use tokio::sync::Semaphore;
@@ -65,11 +65,7 @@ impl Verifier {
             with_storage_timeout(&self.env, CLAIM_TIMEOUT, found).await?.ok_or_else(unknown_store)
         };
         if request.path == manifest_path(&partition) {
-            let replica = find().await?;
-            self.claimer.member.look_for_format(Format::V3).await?;
-            let primary = Box::pin(self.claimer.confirmed_primary(&replica)).await?;
-            let mend = async { primary.writer.mend_spare().await.map_err(refusal) };
-            return Box::pin(with_storage_timeout(&self.env, CLAIM_TIMEOUT, mend)).await;
+            return Box::pin(self.claimer.confirmed_primary(&*find().await?)).await.map(drop);
         }
         let queued = async {
             let _permit = self.running.acquire().await;
@@ -81,7 +77,7 @@ impl Verifier {
     }
 
     /// Sends a [`wire::CheckObject`] to the primary, which may be this node.
-    pub async fn report(&self, partition: &PartitionId, path: &str) -> Result<(), Refusal> {
+    async fn report(&self, partition: &PartitionId, path: &str) -> Result<(), Refusal> {
         let (member, task) = (&self.claimer.member, &partition.task);
         let check = wire::CheckObject { partition: Some(partition.to_wire()), path: path.into() };
         if let Role::Primary(_) = member.role(task) {
@@ -118,7 +114,6 @@ impl Verifier {
             return replica.tree.verify_cache().await.map(|()| Default::default()).map_err(refusal);
         }
         let primary = self.claimer.primary(replica, IfCorrupt::Refuse).await?;
-        primary.writer.restore_set_aside().await.map_err(|error| self.corruption.refuse(error))?;
         let view = replica.tree.refresh().await.map_err(|error| self.corruption.refuse(error))?;
         let view = view
             .ok_or_else(|| Refusal::new(Reason::UnknownStore, "the partition was never opened"))?;
@@ -140,6 +135,6 @@ impl Verifier {
 }
 
 /// Whether a report that was so refused is to be made again.
-pub(crate) fn is_transient(refusal: &Refusal) -> bool {
+fn is_transient(refusal: &Refusal) -> bool {
     matches!(refusal.reason(), Reason::Unavailable | Reason::NotPrimary | Reason::Busy)
 }

@@ -16,9 +16,9 @@ impl Format {
     pub const V2: Self = Self(2);
     /// Manifests may have what a job declares of itself, and the ids of a snapshot's input topics. Each has a spare.
     pub const V3: Self = Self(3);
-    /// Filters may have any number of bits for each key, and a partition may be a family.
+    /// Nodes commit in bundles. Filters may have any number of bits for each key, and a partition may be a family.
     pub const V4: Self = Self(4);
-    /// The highest that this release can read, and that of a new cluster.
+    /// The highest that this release can read, and the only one that it writes.
     pub const NEWEST: Self = Self::V4;
 
     /// Release 0.1.0 sends and stores no number, so 0 is format 1.
@@ -37,8 +37,8 @@ impl Format {
             return Ok(());
         }
         let message = format!(
-            "{feature} needs format {needed}, and the cluster has format {self}. Upgrade all \
-             nodes, and then run `tidemark raise-format`"
+            "{feature} needs format {needed}, and the cluster has format {self}. Upgrade its \
+             nodes, as docs/upgrading.md tells"
         );
         Err(Refusal::new(Reason::OldFormat, message))
     }

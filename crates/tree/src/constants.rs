@@ -211,9 +211,6 @@ pub const OPEN_FILE_BYTES: u64 = 1 << 10;
 pub const LISTED_FILE_BYTES: (u64, u64) = (1280, 4);
 /// The part of that count which a commit copies at once.
 pub const COMMIT_COPIES_PART: u64 = 2;
-/// A loaded replica's next manifest is fetched without a turn if it has no more than this part of that
-/// count, and this much.
-pub const NEXT_MANIFEST_BYTES: (u64, u64) = (8, 16 << 10);
 /// One job's writes stop once its file lists take this many sixteenths of their limit, and so do standbys.
 pub const FILE_LIST_JOB_SIXTEENTHS: u64 = 12;
 /// Those of all jobs stop at this many. So each may have six sevenths of what the others leave.
@@ -233,18 +230,6 @@ pub const SMALL_UPDATE_BYTES: u64 = 512 << 10;
 pub const PARTITION_LIST_BYTES: (u64, u64) = (32, 15 << 20);
 /// What a store takes in that list beside its names, and what each of its partitions does.
 pub const LISTED_BYTES: (u64, u64) = (256, 12);
-/// For each so much memory a tree may be fetching its first manifest, and this many on any node.
-pub const FIRST_MANIFEST_GETS: (u64, u64) = (8 << 20, 16);
-/// The same for summaries.
-pub const SUMMARY_MANIFEST_GETS: (u64, u64) = (16 << 20, 2);
-/// The same for the checks before a delete, and other reads that keep nothing.
-pub const CHECKED_MANIFEST_GETS: (u64, u64) = (4 << 20, DELETE_MANIFESTS_AT_ONCE as u64);
-/// Fewer of each kind run if manifests of the expected size would take over this part of the memory.
-pub const MANIFEST_GETS_PART: u64 = 32;
-/// That size falls by this part with each smaller one.
-pub const MANIFEST_SIZE_DECAY_PART: u64 = 8;
-/// How long such a GET waits for its turn.
-pub const MANIFEST_TURN_WAIT: Duration = Duration::from_secs(10);
 /// How long a manifest waits for the caches to shrink.
 pub const MANIFEST_ROOM_WAIT: Duration = Duration::from_secs(2);
 /// Files that count for no more are opened without a charge to the ledger. A node's room for a new replica
@@ -263,9 +248,6 @@ pub const FIRST_AFTER_MIGRATION: u64 = 1_000_000;
 pub const CLAIM_LISTING_TIMEOUT: Duration = Duration::from_secs(5);
 /// Without a listing, it looks for this many of its files at a time.
 pub const FILES_FOUND_AT_ONCE: usize = 16;
-/// A commit that has taken this long may have outlasted a takeover and a restore, so it reads the fence
-/// again. So does one of a file this old, beforehand. A later primary writes the fence before it deletes an orphan.
-pub const SLOW_COMMIT: Duration = Duration::from_secs(2);
 /// How long after its timeout a PUT is likely to be able to land.
 pub const LATE_PUT_WINDOW: Duration = Duration::from_secs(45);
 /// When its file is deleted again. A node's orphan scans find one that lands even later.
@@ -283,8 +265,6 @@ pub const DELETE_RETRY_BATCHES: usize = 4;
 pub const SLOW_DELETE: Duration = Duration::from_secs(2);
 /// The first and the longest pause between retries.
 pub const DELETE_BACKOFF: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(10)];
-/// How many manifests are read at once, for the check before a delete.
-pub const DELETE_MANIFESTS_AT_ONCE: usize = 32;
 /// Failing deletes are logged this often.
 pub const DELETE_WARNING_INTERVAL: Duration = Duration::from_secs(300);
 /// The interval between orphan scans starts at twice the grace period, or at this if that is less.

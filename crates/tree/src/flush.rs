@@ -159,10 +159,7 @@ fn kept_beside(base: &Version, meta: &PartitionMeta, starts_empty: bool) -> Kept
         Some(_) => base.kept.predecessor.clone(),
         None => None,
     };
-    let gives_rows_up = starts_empty && !meta.is_put_back && meta.replay.is_none();
-    let set_aside =
-        base.kept.set_aside.clone().filter(|it| !gives_rows_up && meta.offset.0 < it.offset);
-    Kept { predecessor, set_aside, snapshots: base.kept.snapshots.clone() }
+    Kept { predecessor, snapshots: base.kept.snapshots.clone() }
 }
 
 /// The runs of a snapshot that `version` is known to have.

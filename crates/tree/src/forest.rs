@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidemark_bundle::Bundles;
 use tidemark_env::{CpuAccount, Env, Pool};
-use tidemark_protocol::{Format, Name, PartitionId};
+use tidemark_protocol::{Name, PartitionId};
 use tidemark_storage::Storage;
 
 use crate::config::Config;
@@ -17,8 +17,7 @@ use crate::format::Paths;
 use crate::gc::DeletionQueue;
 use crate::inspect;
 use crate::inspect::{FileSummary, ListPosition, ManifestSummary, PartitionList, StoredPartition};
-use crate::manifest::per_partition::PerPartition;
-use crate::manifest::{Bundled, ManifestStore, Scope, VersionSet, VersionSets};
+use crate::manifest::{VersionSet, VersionSets};
 use crate::migration::Migration;
 use crate::resources::{
     BlockCachePurge, FileCache, ObsoleteFiles, Purpose, Rank, ReadMemory, Resources, purge_loop,
@@ -33,7 +32,6 @@ use crate::warm::{FillBudget, Lane, Lanes, Warmers, prefill_loop, refill_loop};
 #[derive(Clone)]
 pub struct Forest {
     resources: Arc<Resources>,
-    store: Arc<dyn ManifestStore>,
     open_ssts: Arc<OpenSsts>,
     row_caches: Arc<RowCaches>,
     replicas: Arc<VersionSets>,
@@ -52,34 +50,29 @@ impl Forest {
         config: Config,
     ) -> Self {
         let bundles = Bundles::standalone(env.clone(), &storage);
-        Self::with_bundles(env, storage, disk, config, Some(bundles))
+        Self::with_bundles(env, storage, disk, config, bundles)
     }
 
-    /// For a node or a tool, on a bucket that may have `bundles`. Makes no request.
+    /// For a node or a tool. Makes no request.
     pub fn with_bundles(
         env: Env,
         storage: Storage,
         disk: Option<Arc<dyn FileCache>>,
         config: Config,
-        bundles: Option<Bundles>,
+        bundles: Bundles,
     ) -> Self {
-        let store: Arc<dyn ManifestStore> = match bundles.clone() {
-            Some(bundles) => Arc::new(Bundled(bundles)),
-            None => Arc::new(PerPartition),
-        };
         let migration = Migration { env: env.clone(), storage: storage.with_limiter() };
-        bundles.as_ref().inspect(|bundles| bundles.connect_old(Box::new(migration)));
+        bundles.connect_old(Box::new(migration));
         let (purge, dropped) = BlockCachePurge::new();
         let (obsolete_files, queued) = ObsoleteFiles::new(env.clone(), config.delete_grace);
-        let mut resources = Resources::new(env, storage, disk, config, purge, obsolete_files);
-        resources.bundles = bundles;
-        let resources = Arc::new(resources);
+        let resources =
+            Arc::new(Resources::new(env, storage, bundles, disk, config, purge, obsolete_files));
         let Resources { env, memory, config, disk, .. } = &*resources;
         let row_caches =
             Arc::new(RowCaches::new(memory.clone(), config.memory_bytes, disk.is_some()));
         let (open_ssts, replicas) = (Arc::<OpenSsts>::default(), Arc::<VersionSets>::default());
         let warmers = Arc::<Warmers>::default();
-        let deletions = DeletionQueue::new(env.clone(), store.clone());
+        let deletions = DeletionQueue::new(env.clone());
         let evict_indexes = index_eviction_loop(env.clone(), memory.clone(), open_ssts.clone());
         let refill = refill_loop(env.clone(), Arc::downgrade(&resources), warmers.clone());
         let prefill =
@@ -95,29 +88,14 @@ impl Forest {
         resources.own(tasks);
         let fill_budget = FillBudget::new(env.clone());
         let lanes = Lane::all(&resources, &fill_budget);
-        Self {
-            resources,
-            store,
-            open_ssts,
-            row_caches,
-            replicas,
-            warmers,
-            lanes,
-            fill_budget,
-            deletions,
-        }
-    }
-
-    /// Gives it the way to learn the cluster's format. From format 3 on, each manifest has a spare.
-    pub fn follow_format(&self, format: impl Fn() -> Format + Send + Sync + 'static) {
-        self.resources.format.get_or_init(|| Box::new(format));
+        Self { resources, open_ssts, row_caches, replicas, warmers, lanes, fill_budget, deletions }
     }
 
     /// A new replica of a partition, with nothing loaded. Makes no request.
     pub fn tree(&self, partition: PartitionId) -> Tree {
         let io =
             PartitionIo::new(self.resources.clone(), self.open_ssts.clone(), Paths::new(partition));
-        let versions = VersionSet::new(io, self.store.clone(), &self.row_caches, &self.replicas);
+        let versions = VersionSet::new(io, &self.row_caches, &self.replicas);
         Tree(TreeInner::new(versions, &self.warmers, self.lanes.clone()))
     }
 
@@ -128,17 +106,17 @@ impl Forest {
         slots: Option<&BTreeSet<u32>>,
         from: Option<ListPosition>,
     ) -> Result<PartitionList, Error> {
-        inspect::list_partitions(&*self.store, &self.resources, Scope::Slots(slots), from).await
+        inspect::list_partitions(&self.resources, (None, slots), from).await
     }
 
-    /// As [`Forest::partitions`], of one job or of all, with those whose manifest is missing.
+    /// As [`Forest::partitions`], of one job or of all.
     pub async fn all_partitions(&self, job: Option<&Name>) -> Result<PartitionList, Error> {
-        inspect::list_partitions(&*self.store, &self.resources, Scope::Job(job), None).await
+        inspect::list_partitions(&self.resources, (job, None), None).await
     }
 
     /// The manifest that is in storage, unless the partition never had one.
     pub async fn inspect(&self, partition: PartitionId) -> Result<Option<ManifestSummary>, Error> {
-        inspect::summarize_manifest(&*self.store, &self.resources, &Paths::new(partition)).await
+        inspect::summarize_manifest(&self.resources, &Paths::new(partition)).await
     }
 
     /// What a listing says of it. It takes little more memory than the manifest's bytes, but `with_snapshots`.
@@ -147,13 +125,12 @@ impl Forest {
         partition: PartitionId,
         with_snapshots: bool,
     ) -> Result<StoredPartition, Error> {
-        inspect::describe(&*self.store, &self.resources, &Paths::new(partition), with_snapshots)
-            .await
+        inspect::describe(&self.resources, &Paths::new(partition), with_snapshots).await
     }
 
     /// The files that the present rows do not need, and that a snapshot or an earlier state does.
     pub async fn kept_files(&self, partition: PartitionId) -> Result<Vec<FileSummary>, Error> {
-        inspect::kept_files(&*self.store, &self.resources, &Paths::new(partition)).await
+        inspect::kept_files(&self.resources, &Paths::new(partition)).await
     }
 
     /// The path of a file that has some of the rows of `stored`, and that is `reported`, marked as corrupt, or
@@ -164,19 +141,12 @@ impl Forest {
         stored: StoredPartition,
         reported: Vec<String>,
     ) -> Result<Option<String>, Error> {
-        inspect::find_damaged_file(
-            &*self.store,
-            &self.resources,
-            Paths::new(partition),
-            stored,
-            reported,
-        )
-        .await
+        inspect::find_damaged_file(&self.resources, Paths::new(partition), stored, reported).await
     }
 
     /// Lists the partition's files, and reads its manifest.
     pub async fn find_garbage(&self, partition: PartitionId) -> Result<inspect::Garbage, Error> {
-        inspect::find_garbage(&*self.store, &self.resources, &Paths::new(partition)).await
+        inspect::find_garbage(&self.resources, &Paths::new(partition)).await
     }
 
     /// The partitions that have had a PUT since the last call which may yet land, and leave an orphan.
@@ -186,7 +156,7 @@ impl Forest {
 
     /// Reads a whole file and checks it against its manifest. `None` if that does not name it.
     pub async fn check_file(&self, path: &str) -> Result<Option<FileSummary>, Error> {
-        inspect::check_file(&*self.store, &self.resources, path).await
+        inspect::check_file(&self.resources, path).await
     }
 
     /// For the lookups of one request.

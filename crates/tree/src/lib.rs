@@ -46,11 +46,11 @@ pub use crate::constants::{FIRST_AFTER_MIGRATION, LATE_PUT_WINDOW};
 pub use crate::error::Error;
 pub use crate::forest::Forest;
 pub use crate::format::{
-    COMMIT_FOLDERS, ImageFile, PartitionMeta, Replay, Row, Snapshot, SnapshotChanges,
-    SnapshotImage, file_path, job_of, manifest_path, partition_of,
+    ImageFile, PartitionMeta, Replay, Row, Snapshot, SnapshotChanges, SnapshotImage, file_path,
+    job_of, manifest_path, partition_of,
 };
 pub use crate::inspect::{
-    FileSummary, Garbage, ListPosition, ManifestSummary, PartitionList, StoredPartition, Unsettled,
+    FileSummary, Garbage, ListPosition, ManifestSummary, PartitionList, StoredPartition,
     lost_manifest, partitions_with_objects,
 };
 pub use crate::manifest::ManifestUpdate;

@@ -10,10 +10,9 @@ use tidemark_limits::SingleFlight;
 use tidemark_protocol::SnapshotId;
 
 use crate::error::Error;
-use crate::manifest::{ManifestStore, VersionSet};
+use crate::manifest::{VersionSet, read_manifest};
 use crate::open_snapshots::OpenSnapshots;
 use crate::read::{OutdatedCheck, View};
-use crate::resources::Priority;
 use crate::row_cache::SuperVersion;
 use crate::version::Version;
 use crate::warm::{Lanes, Role, Warmer, Warmers};
@@ -31,10 +30,7 @@ impl TreeInner {
     pub fn new(versions: Arc<VersionSet>, warmers: &Arc<Warmers>, lanes: Lanes) -> Arc<Self> {
         Arc::new_cyclic(|tree: &Weak<Self>| Self {
             warmer: Warmer::new(versions.clone(), warmers, lanes),
-            outdated: Arc::new(NewestManifest {
-                tree: tree.clone(),
-                store: versions.store.clone(),
-            }),
+            outdated: Arc::new(NewestManifest { tree: tree.clone() }),
             versions,
             refreshes: SingleFlight::default(),
             open_snapshots: OpenSnapshots::default(),
@@ -65,8 +61,8 @@ impl TreeInner {
 
     async fn reload(&self) -> Result<(), Error> {
         let (io, known) = (&self.versions.io, self.versions.current());
-        if let (Some(object), _charge) = self.versions.fetch_manifest(Priority::Read).await? {
-            let version = Version::load(io, io.paths.parse_manifest(&object.bytes)?);
+        if let Some((bytes, _charge)) = self.versions.fetch_manifest().await? {
+            let version = Version::load(io, io.paths.parse_manifest(&bytes)?);
             let known = known.as_ref().map(|known| &known.version);
             if let (_, true) = self.versions.switch_to_stored(version, known) {
                 self.warmer.promote(Role::Hurried);
@@ -79,7 +75,6 @@ impl TreeInner {
 /// A view may outlive its tree. Otherwise the tree is refreshed, so that a retry gets a newer view.
 struct NewestManifest {
     tree: Weak<TreeInner>,
-    store: Arc<dyn ManifestStore>,
 }
 
 #[async_trait]
@@ -99,7 +94,7 @@ impl OutdatedCheck for NewestManifest {
         };
         let Some(tree) = self.tree.upgrade() else {
             let io = &version.io;
-            let stored = self.store.read(&io.resources, &io.paths, Priority::Read).await?;
+            let stored = read_manifest(&io.resources, &io.paths).await?;
             return Ok(stored.is_some_and(|manifest| outdates(&Version::load(io, manifest))));
         };
         tree.refresh().await?;

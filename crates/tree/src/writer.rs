@@ -167,7 +167,7 @@ impl Writer {
 
     /// Says that the owner is waiting for the next [`Writer::publish`], which is then worth more requests.
     pub fn hurry(&self) {
-        self.manifest.io.resources.bundles.as_ref().inspect(|bundles| bundles.hurry());
+        self.manifest.io.resources.bundles.hurry();
     }
 
     /// Queues the files that no manifest names, or ever will, for deletion after the grace period.
@@ -181,8 +181,7 @@ impl Writer {
     /// Reads both copies of the bundles that have the partition. The node replaces a damaged one within seconds.
     pub async fn scrub(&self) -> Result<(), Error> {
         let io = &self.manifest.io;
-        let Some(bundles) = &io.resources.bundles else { return self.mend_spare().await };
-        Ok(bundles.scrub(&io.paths.partition).await?)
+        Ok(io.resources.bundles.scrub(&io.paths.partition).await?)
     }
 
     /// Whether it is still looking for files that earlier primaries have left behind.
@@ -190,7 +189,7 @@ impl Writer {
         self.orphans.is_busy()
     }
 
-    /// Reads the manifest in storage. `Superseded` if this writer did not write it, as after a restore.
+    /// Reads the manifest in storage. `Superseded` if this writer did not write it.
     pub async fn check_manifest(&self) -> Result<(), Error> {
         self.tree.refresh().await?;
         // In this order, since a commit moves the replica on first.
@@ -198,16 +197,6 @@ impl Writer {
         let is_own =
             stored.is_none_or(|it| it.generation == own.generation && it.descends_from(&own));
         is_own.then_some(()).ok_or(Error::Superseded)
-    }
-
-    /// Reads the spare of the manifest, and writes it again unless it is sound and up to date.
-    pub async fn mend_spare(&self) -> Result<(), Error> {
-        self.manifest.mend_spare().await
-    }
-
-    /// Completes once all that is published would outlive the loss of the manifest.
-    pub async fn wait_for_spare(&self) -> Result<(), Error> {
-        self.manifest.wait_for_spare().await
     }
 
     /// `Corrupt` while one of its SSTs is known to be missing from storage. Until that is put back, or the
@@ -230,12 +219,6 @@ impl Writer {
         let version = self.manifest.version();
         let marked = version.files().filter(|it| version.corrupt_files.contains(&it.meta.nonce));
         marked.map(|file| file.path.clone()).collect()
-    }
-
-    /// Fails if a claim has undone a manifest for lack of a file, and the durable offset is still below that
-    /// one's: as `Corrupt` while a file is missing, and then as `Superseded`, having restored that manifest.
-    pub async fn restore_set_aside(&self) -> Result<(), Error> {
-        self.manifest.restore_set_aside().await
     }
 
     /// Before a planned move. Without a disk cache, the move target will be only as warm as the hot

@@ -42,7 +42,7 @@ pub async fn run(
 ) -> anyhow::Result<ExitCode> {
     let (client, name) = (nodes.client()?, target.to_string());
     let (listing, mut partitions) = match &target {
-        // It is dropped even if no listing has it, as when its manifest and its fence are lost.
+        // It is dropped even if no listing has it, as when its manifest is lost.
         Target::Partition(partition) => {
             let described = client.describe_for_drop(partition).await;
             let is_absent = described.is_ok_and(|it| !it.exists && !it.has_predecessor);

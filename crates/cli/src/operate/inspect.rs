@@ -5,7 +5,6 @@ use std::process::ExitCode;
 
 use serde_json::{Value, json};
 use tidemark_bundle::Bundles;
-use tidemark_cluster::uses_bundles;
 use tidemark_env::Env;
 use tidemark_protocol::{Family, Offset, PartitionId};
 use tidemark_tree::{Config, FileSummary, Forest, ManifestSummary, partition_of};
@@ -34,8 +33,7 @@ pub async fn run(Args { object, bucket, output }: Args) -> anyhow::Result<ExitCo
     let partition = named.or(partition_of(&object)).ok_or_else(|| Exit::Usage.because(usage))?;
     let env = Env::system();
     let storage = bucket.open(&env).await?;
-    let bundles =
-        uses_bundles(&storage, false).await?.then(|| Bundles::for_tool(env.clone(), &storage));
+    let bundles = Bundles::for_tool(env.clone(), &storage);
     let forest = Forest::with_bundles(env.clone(), storage, None, Config::default(), bundles);
     if is_file {
         let unnamed =

@@ -18,7 +18,6 @@ mod inspect;
 mod key_format;
 #[cfg(feature = "kafka")]
 mod position;
-mod raise_format;
 #[cfg(any(feature = "kafka", feature = "lab"))]
 mod rebuild;
 mod reset_placement;
@@ -92,8 +91,6 @@ pub enum Command {
     /// Rebuild a corrupt partition from a log that still covers it
     #[cfg(any(feature = "kafka", feature = "lab"))]
     Rebuild(rebuild::Args),
-    /// Let the cluster use this release's format, once all its nodes are upgraded
-    RaiseFormat(raise_format::Args),
     /// Go on without a bundle that has no sound copy. Its partitions must then be rebuilt or restored
     GiveUpBundle(give_up_bundle::Args),
     /// Replace a placement that is corrupt or missing. The nodes can keep running
@@ -129,7 +126,6 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Verify(args) => verify::run(args),
         #[cfg(any(feature = "kafka", feature = "lab"))]
         Command::Rebuild(args) => rebuild::run(args),
-        Command::RaiseFormat(args) => raise_format::run(args),
         Command::GiveUpBundle(args) => give_up_bundle::run(args),
         Command::ResetPlacement(args) => reset_placement::run(args),
     }

@@ -41,6 +41,11 @@ pub async fn run(
         Stored::Unknown => {
             bail!("a later version of Tidemark wrote the placement: run that version")
         }
+        Stored::Old => {
+            bail!(
+                "this bucket has an earlier format: run its own version, or see docs/upgrading.md"
+            )
+        }
         Stored::Sound => {
             output.print(
                 &json!({"reset": false}),

@@ -57,19 +57,11 @@ fn text(overview: &Overview) -> String {
         size(total.health.stored_bytes),
         dollars(total),
     )];
-    lines.push(format_line(overview));
+    lines.push(format!("The cluster has format {}.", overview.format));
     lines.extend(findings.iter().map(|it| format!("{}: {}", word(it.severity), it.text)));
     lines.extend(overview.is_healthy().then(|| "Nothing is wrong.".into()));
     parts.push(lines.join("\n"));
     parts.join("\n\n")
-}
-
-fn format_line(Overview { format, nodes, .. }: &Overview) -> String {
-    let line = format!("The cluster has format {format}.");
-    match nodes.iter().map(|node| node.newest_format).min().filter(|newest| newest > format) {
-        Some(newest) => format!("{line} `tidemark raise-format` raises it to {newest}."),
-        None => line,
-    }
 }
 
 fn nodes(nodes: &[NodeSummary]) -> String {

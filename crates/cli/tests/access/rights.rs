@@ -115,7 +115,6 @@ fn requests_of_no_job() -> Vec<(request::Body, &'static str)> {
         (Report(none()), FOR_ALL_JOBS),
         (Probe(none()), "node-all"),
         (LimitCompactions(none()), "admin-all"),
-        (RaiseFormat(none()), "admin-all"),
         (Drain(none()), "admin-all"),
     ]
 }

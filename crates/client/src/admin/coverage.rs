@@ -31,7 +31,7 @@ impl Client {
                     return Err(doubt.error(partition));
                 }
                 check_not_lost(partition, &store, log).await?;
-                return check_set_aside(partition, &store, log).await.map(|()| Offset::ZERO);
+                return Ok(Offset::ZERO);
             }
             Ok(store) => Some(store),
             Err(Error::Corrupt(_)) => None,
@@ -78,9 +78,8 @@ impl Client {
         match Offset(self.describe_from_memory(partition).await?.applied) {
             applied if applied < start => Err(Error::Invalid(format!(
                 "the log no longer covers {partition}: it starts at offset {start}, and has lost \
-                 records that the store lacks from {applied} on. Restore a newer backup, or run \
-                 `tidemark verify` if one is set aside. To give their rows up, run \
-                 `tidemark drop {partition}` first"
+                 records that the store lacks from {applied} on. Restore a newer backup. To give \
+                 their rows up, run `tidemark drop {partition}` first"
             ))),
             _ => Ok(()),
         }
@@ -189,23 +188,6 @@ async fn check_not_lost(
          Restore a backup. To begin with what is left, run `tidemark import {}`",
         extent.intact_from, partition.task.job
     )))
-}
-
-/// The drop of an empty store names offset 0, so its primary cannot tell that the log is trimmed. The next
-/// open would undo that drop.
-async fn check_set_aside(
-    partition: &PartitionId,
-    store: &wire::Description,
-    log: &dyn Changelog,
-) -> Result<(), Error> {
-    let is_at_stake = store.exists && store.has_set_aside && !store.can_be_put_back;
-    if is_at_stake && log.extent(partition).await?.start() > Offset::ZERO {
-        return Err(Error::Corrupt(format!(
-            "a backup of {partition} is set aside, and may have the only copy of some rows. To \
-             restore that, run `tidemark verify`. To give it up, drop the store"
-        )));
-    }
-    Ok(())
 }
 
 /// Whether it is an import of rows that expire.

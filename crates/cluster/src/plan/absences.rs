@@ -11,7 +11,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_env::Instant;
-use tidemark_protocol::Format;
 
 use super::balance::Side;
 use super::round_robin::RoundRobin;
@@ -71,19 +70,17 @@ pub(super) fn next_absences(
 ) -> Vec<Absence> {
     let (members, mut absences) = (round_robin.members, present.absences.clone());
     let is_member = |id: u64| members.iter().any(|member| member.id.random == id);
-    // Format 1 stores no absence, so there one serves only a node that is back already.
-    let may_wait = present.format() > Format::V1;
     for member in &present.members {
         let Some(lease) = reports.get(&member.id).map(|report| report.lease) else { continue };
         let has_left_unplanned = lease.revoked && !lease.draining;
-        if has_left_unplanned || lease.is_restarting && may_wait {
+        if has_left_unplanned || lease.is_restarting {
             // Its time starts only once it has left.
             let known = absences.extract_if(.., |absence| absence.id == member.id.random).last();
             absences.push(Absence {
                 id: member.id.random,
                 address: known.map_or_else(|| member.address.clone(), |known| known.address),
                 zone: member.zone.clone(),
-                left_ms: if may_wait { lease.restart_timeout_ms } else { 0 },
+                left_ms: lease.restart_timeout_ms,
                 is_planned: lease.is_restarting,
                 ..Absence::default()
             });

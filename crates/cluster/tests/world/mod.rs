@@ -235,7 +235,8 @@ impl World {
             link: link.clone(),
             reports: reports.clone(),
         };
-        let member = Arc::new(Member::join(env, storage, config, Arc::new(host)));
+        let bundles = tidemark_bundle::Bundles::new(env.clone(), &storage);
+        let member = Arc::new(Member::join(env, storage, config, Arc::new(host), bundles));
         self.network.listen(&address, &member, paused.subscribe());
         self.nodes.push(Node {
             address,
@@ -345,8 +346,8 @@ impl World {
         assert!(statuses.iter().all(|status| status.members.len() == self.nodes.len()));
         assert_eq!(statuses.iter().filter(|status| status.planner).count(), 1);
         assert_eq!(self.primaries().iter().sum::<usize>(), self.tasks.len());
-        let is_marker = |path: &String| path.starts_with("formats/");
-        let objects = self.store.lock().objects.keys().filter(|path| !is_marker(path)).count();
+        let objects =
+            self.store.lock().objects.keys().filter(|it| it.starts_with("cluster/")).count();
         assert_eq!(objects, self.nodes.len() + 1);
         let followers = self.nodes.len().min(2) - 1;
         for task in &self.tasks {

@@ -6,7 +6,7 @@
 use tidemark_protocol::{Epoch, Offset, Reason, Refusal, SnapshotId, wire};
 use tidemark_tree::{Error, PartitionMeta, View};
 
-use super::open_and_drop::{begin, check_set_aside, description, name_partition, new_store_id};
+use super::open_and_drop::{begin, description, name_partition, new_store_id};
 use super::open_rules::{may_lack_rows, put_back};
 use super::restore_rules::restored;
 use super::{PrimaryPartition, State};
@@ -116,7 +116,6 @@ fn plan(
     let Some((view, snapshot)) = view.as_ref().and_then(|it| Some((it, it.snapshot(id)?))) else {
         return Err(state.refuse_snapshot(&primary.id, id));
     };
-    check_set_aside(primary, &PartitionMeta::default(), Reason::Mismatch)?;
     let steps = RESTORE_EPOCH_LEAP + primary.env.random() % RESTORE_EPOCH_LEAP;
     let opens = before.epoch.next().0.wrapping_sub(snapshot.meta.epoch.0);
     let leap = steps * RESTORE_EPOCH_STEP + opens % RESTORE_EPOCH_STEP;

@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use tidemark_protocol::{
-    Epoch, Format, Invalid, MAX_SNAPSHOTS, Offset, PartitionId, Reason, Refusal, SnapshotId, wire,
+    Epoch, Invalid, MAX_SNAPSHOTS, Offset, PartitionId, Reason, Refusal, SnapshotId, wire,
 };
 use tidemark_tree::{SnapshotChanges, View};
 
@@ -159,7 +159,6 @@ impl NewSnapshot {
         state: &State,
         end: Offset,
     ) -> Result<(), Refusal> {
-        primary.member.format().require(Format::V2, "a snapshot")?;
         let (&Self { id, previous, .. }, meta) = (self, state.offsets.applied());
         if end == meta.offset && self.is_repeated(state) {
             return Ok(());

@@ -82,11 +82,7 @@ impl Sources {
                 if let Some(source) = self.durable_for_reader(&replica, store).await {
                     return of_members(source, store);
                 }
-                let mut primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
-                // The primary of a dropped partition writes nothing, so it would never learn of a restore.
-                if primary.state().offsets.applied().dropped {
-                    primary = self.claimer.refreshed_primary(&replica).await?;
-                }
+                let primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
                 // The wait may be long, and the replica could not be evicted while it had a reference.
                 drop(replica);
                 of_members(external_state(&primary, store.snapshot, at_least, wait).await?, store)

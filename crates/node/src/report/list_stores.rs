@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::TryFutureExt;
 use tidemark_env::Env;
 use tidemark_protocol::{Invalid, Name, PartitionId, Refusal, SnapshotId, wire};
-use tidemark_tree::{Forest, StoredPartition, Unsettled};
+use tidemark_tree::{Forest, StoredPartition};
 use tokio::sync::Mutex;
 
 use crate::constants::LIST_TIMEOUT;
@@ -44,14 +44,13 @@ impl StoreLister {
         Ok(wire::Listing { stores: stores.collect() })
     }
 
-    /// Also tells what its primary has yet to settle.
     pub async fn peek(
         &self,
         partition: PartitionId,
         with_snapshots: bool,
-    ) -> Result<(wire::Description, Unsettled), Refusal> {
+    ) -> Result<wire::Description, Refusal> {
         let (mut description, stored) = self.read(partition.clone(), with_snapshots).await?;
-        let (unsettled, reported) = (stored.unsettled, self.corruption.objects_of(&partition));
+        let reported = self.corruption.objects_of(&partition);
         let finding = self.forest.find_damaged_file(partition, stored, reported).map_err(refusal);
         // The log may be trimmed up to this offset, and has the only copy of a damaged file's rows.
         if description.durable > 0
@@ -59,7 +58,7 @@ impl StoreLister {
         {
             (description.durable, description.damaged_file) = (0, path);
         }
-        Ok((description, unsettled))
+        Ok(description)
     }
 
     /// What the manifest says, whether or not its files are there.
@@ -91,7 +90,6 @@ impl StoreLister {
             ceiling: meta.ceiling.map(Into::into),
             has_predecessor: meta.replay.is_some(),
             can_be_put_back: false,
-            has_set_aside: false,
             is_unloaded: false,
             last_snapshot: SnapshotId::number_or_zero(meta.last_snapshot),
             opened_at_snapshot: SnapshotId::number_or_zero(meta.opened_at_snapshot),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use super::manifest::{Predecessor, SetAside};
+use super::manifest::Predecessor;
 use super::snapshots::Snapshots;
 use super::sst_meta::{SstId, SstMeta};
 
@@ -11,7 +11,6 @@ use super::sst_meta::{SstId, SstMeta};
 #[derive(Clone, Default)]
 pub struct Kept {
     pub predecessor: Option<Arc<Predecessor>>,
-    pub set_aside: Option<Arc<SetAside>>,
     pub snapshots: Arc<Snapshots>,
 }
 
@@ -19,9 +18,9 @@ impl Kept {
     /// A file may come more than once, and may be in the current state too.
     pub fn ssts(&self) -> impl Iterator<Item = &SstMeta> {
         // No `..`, so that a new kind of state does not compile until its files count.
-        let Self { predecessor, set_aside, snapshots } = self;
+        let Self { predecessor, snapshots } = self;
         let predecessor = predecessor.iter().flat_map(|it| it.ssts());
-        predecessor.chain(set_aside.iter().flat_map(|it| &it.ssts)).chain(snapshots.ssts())
+        predecessor.chain(snapshots.ssts())
     }
 }
 

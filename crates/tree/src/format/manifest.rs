@@ -1,19 +1,19 @@
 //! The manifest: a checksummed protocol buffer that lists a partition's runs, offsets and epochs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
 use tidemark_bundle::StoredPiece;
-use tidemark_protocol::{Format, Generation, Offset, PartitionId, sum_fields};
+use tidemark_protocol::{Format, Generation, PartitionId, sum_fields};
 
 use super::checksum::{CHECKSUM_BYTES, append_checksum, encode_with_checksum, verify_checksum};
 use super::live_files::{Kept, NamesFiles};
 use super::manifest_head::StoredHead;
 use super::manifest_lineage::Lineage;
 use super::partition_meta::PartitionMeta;
-use super::snapshots::{Snapshot, StoredSnapshots};
+use super::snapshots::StoredSnapshots;
 use super::sst_meta::SstMeta;
 use super::stored_meta::StoredMeta;
 use crate::error::Problem;
@@ -51,28 +51,9 @@ pub struct Manifest {
     /// The last flush that replaced its runs by a snapshot's. Rows that were cached before it are of no use.
     pub rewound: FlushId,
     pub hot_set: Option<HotSetInfo>,
-    /// Set by a flush, and by a claim that names copies. A compaction's would double the manifest, and it lets no log be trimmed.
-    pub undo: Option<Undo>,
-    /// The nonces of the SSTs that were uploaded for it, and so are of its own generation.
-    pub added: Vec<u64>,
     pub kept: Kept,
-    /// The nonces of the SSTs that were corrupt when they were last checked. An earlier release forgets them.
+    /// The nonces of the SSTs that were corrupt when they were last checked.
     pub corrupt_files: BTreeSet<u64>,
-}
-
-/// A manifest that a claim has undone for lack of a file. It may have been no late write, but a backup with
-/// rows that the log has lost. So it is kept, with its files, until the durable offset has reached its own.
-#[derive(Clone, Message)]
-#[prost(skip_debug)]
-pub struct SetAside {
-    /// As it was stored.
-    #[prost(bytes = "bytes", tag = 1)]
-    pub manifest: Bytes,
-    #[prost(uint64, tag = 2)]
-    pub offset: u64,
-    /// Only their ids. Those that the claim lacked come first.
-    #[prost(message, repeated, tag = 3)]
-    pub ssts: Vec<SstMeta>,
 }
 
 /// A partition as it was before a drop. Its files are kept until the [`Replay`](super::Replay) is durable, since the
@@ -89,24 +70,6 @@ struct StoredPredecessor {
     meta: Option<StoredMeta>,
     #[prost(message, repeated, tag = 2)]
     runs: Vec<RunInfo>,
-}
-
-/// What the manifest before this one said. See [`Manifest::undone`].
-#[derive(Message)]
-#[prost(skip_debug)]
-pub struct Undo {
-    #[prost(message, optional, tag = 1)]
-    meta: Option<StoredMeta>,
-    /// A file that this manifest names too has only its id.
-    #[prost(message, repeated, tag = 2)]
-    runs: Vec<RunInfo>,
-    #[prost(uint64, tag = 3)]
-    flush_id: u64,
-    #[prost(uint64, tag = 4)]
-    purged: u64,
-    /// Unless this manifest has it too.
-    #[prost(message, optional, tag = 5)]
-    predecessor: Option<StoredPredecessor>,
 }
 
 #[derive(Clone, Message)]
@@ -150,14 +113,9 @@ struct StoredLists {
     runs: Vec<RunInfo>,
     #[prost(message, optional, tag = 9)]
     hot_set: Option<HotSetInfo>,
-    #[prost(message, optional, tag = 12)]
-    undo: Option<Undo>,
+    // Formats 1 to 3 use tags 12, 14 and 15.
     #[prost(message, optional, tag = 13)]
     predecessor: Option<StoredPredecessor>,
-    #[prost(fixed64, repeated, tag = 14)]
-    added: Vec<u64>,
-    #[prost(message, optional, tag = 15)]
-    set_aside: Option<SetAside>,
     #[prost(message, optional, tag = 16)]
     snapshots: Option<StoredSnapshots>,
 }
@@ -166,11 +124,9 @@ struct StoredLists {
 pub(super) mod tags {
     pub const RUNS: u32 = 7;
     pub const HOT_SET: u32 = 9;
-    pub const UNDO: u32 = 12;
     pub const SNAPSHOTS: u32 = 16;
     pub const RUN_FILES: u32 = 1;
     pub const HOT_SET_PARTS: u32 = 2;
-    pub const UNDO_META: u32 = 1;
 }
 
 impl NamesFiles for Manifest {
@@ -184,96 +140,17 @@ impl NamesFiles for Manifest {
 }
 
 impl Manifest {
-    pub fn offset(&self) -> Offset {
-        self.meta.as_ref().map(|meta| meta.offset).unwrap_or_default()
-    }
-
     /// The files of its runs.
     pub fn ssts(&self) -> impl Iterator<Item = &SstMeta> {
         self.runs.iter().flat_map(|run| &run.files)
-    }
-
-    /// The SSTs that were uploaded for it.
-    pub fn added_ssts(&self) -> impl Iterator<Item = &SstMeta> {
-        let added = BTreeSet::from_iter(&self.added);
-        self.ssts()
-            .filter(move |it| it.generation == self.generation.0 && added.contains(&it.nonce))
-    }
-
-    /// With what it takes to get back to `base`, the manifest before it.
-    pub fn undoable_to(self, mut base: Self) -> Self {
-        let kept: BTreeSet<_> = self.ssts().map(SstMeta::id).collect();
-        let files = base.runs.iter_mut().flat_map(|run| &mut run.files);
-        for file in files.filter(|file| kept.contains(&file.id())) {
-            *file = file.only_id();
-        }
-        let (meta, flush_id) = (base.meta.map(StoredMeta::new), base.flush_id.0);
-        let released = base.kept.predecessor.filter(|_| self.kept.predecessor.is_none());
-        let (purged, predecessor) = (base.purged.0, released.map(StoredPredecessor::new));
-        Self { undo: Some(Undo { meta, runs: base.runs, flush_id, purged, predecessor }), ..self }
-    }
-
-    /// The manifest before it, with no hot set, and without what this one has released. `None` if it does not say, or that is malformed. It tells only once.
-    pub fn undone(&mut self) -> Option<Self> {
-        let Undo { meta, mut runs, flush_id, purged, predecessor } = self.undo.take()?;
-        let released = predecessor.map(StoredPredecessor::parse).transpose().ok()?;
-        let kept: BTreeMap<_, _> = self.ssts().map(|file| (file.id(), file)).collect();
-        for file in runs.iter_mut().flat_map(|run| &mut run.files) {
-            if let Some(&whole) = kept.get(&file.id()) {
-                *file = whole.clone();
-            }
-        }
-        check(&runs).ok()?;
-        let added = BTreeSet::from_iter(self.added_ssts().map(SstMeta::id));
-        let snapshots = &self.kept.snapshots;
-        let is_older =
-            |it: &Snapshot| !snapshots.ssts_of(it).any(|file| added.contains(&file.id()));
-        Some(Self {
-            generation: self.generation,
-            version: self.version.checked_sub(1)?,
-            lineage: self.lineage.clone(),
-            meta: meta.map(StoredMeta::parse).transpose().ok()?,
-            runs,
-            flush_id: FlushId(flush_id),
-            purged: FlushId(purged),
-            rewound: self.rewound,
-            hot_set: None,
-            undo: None,
-            added: Vec::new(),
-            corrupt_files: self.corrupt_files.clone(),
-            kept: Kept {
-                predecessor: released.or(self.kept.predecessor.clone()),
-                set_aside: self.kept.set_aside.clone(),
-                snapshots: snapshots.filtered(is_older).into(),
-            },
-        })
     }
 
     pub fn check(&self) -> Result<(), Problem> {
         check(&self.runs)
     }
 
-    /// The lowest format that has all the fields that it uses. A node that would drop one refuses it.
-    fn format(&self) -> Format {
-        let (kept, snapshots) = (self.kept.predecessor.iter(), self.kept.snapshots.list());
-        let metas = self.meta.iter().chain(kept.map(|it| &it.meta));
-        let format =
-            metas.chain(snapshots.iter().map(|it| &it.meta)).map(PartitionMeta::format).max();
-        match format.unwrap_or_default() {
-            // A node of format 2 may drop what format 3 adds, so that it can restore such a backup.
-            format
-                if format < Format::V4
-                    && (!snapshots.is_empty() || self.rewound != FlushId::default()) =>
-            {
-                Format::V2
-            }
-            format => format,
-        }
-    }
-
     pub fn encode(self, partition: &PartitionId, nonce: u64) -> Bytes {
-        let format = self.format();
-        self.encode_in(format, partition, nonce)
+        self.encode_in(Format::NEWEST, partition, nonce)
     }
 
     /// One that stands for a lost manifest, and has only what is still known of that. It is corrupt to all but
@@ -321,10 +198,7 @@ impl Manifest {
             snapshots: self.kept.snapshots.to_stored(&self.runs),
             runs: self.runs,
             hot_set: self.hot_set,
-            undo: self.undo,
             predecessor: self.kept.predecessor.map(StoredPredecessor::new),
-            added: self.added,
-            set_aside: self.kept.set_aside.map(Arc::unwrap_or_clone),
         };
         let mut bytes = head.encode_to_vec();
         bytes.reserve_exact(lists.encoded_len() + CHECKSUM_BYTES);
@@ -348,10 +222,8 @@ impl Manifest {
         let bytes = without_checksum(checksummed)?;
         let hot_parts =
             sum_fields(bytes, &[tags::HOT_SET], |it| count_list(it, tags::HOT_SET_PARTS))?;
-        let undone = sum_fields(bytes, &[tags::UNDO], |it| Some(runs(it, 2)? + kept(it, 5)?))?;
-        let set_aside = sum_fields(bytes, &[15], |set_aside| count_list(set_aside, 3))?;
         let snapshots = sum_fields(bytes, &[tags::SNAPSHOTS], StoredSnapshots::count_entries)?;
-        let not_live = undone + kept(bytes, 13)? + set_aside + snapshots;
+        let not_live = kept(bytes, 13)? + snapshots;
         Some(runs(bytes, tags::RUNS)? + hot_parts + count_list(bytes, 11)? + not_live)
     }
 
@@ -363,11 +235,8 @@ impl Manifest {
         Ok(Self {
             runs: lists.runs,
             hot_set: lists.hot_set,
-            undo: lists.undo,
-            added: lists.added,
             kept: Kept {
                 predecessor: lists.predecessor.map(StoredPredecessor::parse).transpose()?,
-                set_aside: lists.set_aside.map(Arc::new),
                 snapshots: snapshots.unwrap_or_default().into(),
             },
             ..head.into_manifest()?
@@ -457,6 +326,8 @@ impl StoredManifestUpdate {
 
 #[cfg(test)]
 mod tests {
+    use tidemark_protocol::Offset;
+
     use super::*;
 
     fn field(tag: u32, bytes: Vec<u8>) -> Vec<u8> {
@@ -483,11 +354,14 @@ mod tests {
         let id = tidemark_protocol::SnapshotId::new(7).unwrap();
         manifest.kept.snapshots =
             manifest.kept.snapshots.with(id, 0, PartitionMeta::default(), &[run(&[5])]).into();
-        let bytes = manifest.undoable_to(Manifest { meta: at(6), ..Manifest::default() });
-        let it = crate::format::Outline::parse(&bytes.encode(&partition, 0), &partition).unwrap();
+        let it = super::super::manifest_outline::Outline::parse(
+            &manifest.encode(&partition, 0),
+            &partition,
+        )
+        .unwrap();
         assert_eq!(Vec::from_iter(it.ssts.iter().map(|id| id.nonce)), [1, 2, 3]);
         assert_eq!((it.runs, it.stored_bytes, it.snapshot_ids), (2, 40, vec![7]));
-        assert_eq!((it.head.offset(), it.offset_if_undone), (Offset(9), Offset(6)));
+        assert_eq!(it.head.meta, at(9));
     }
 
     /// It finds the lists by trying every tag, so it knows of one that is added later.
@@ -518,6 +392,6 @@ mod tests {
                 }
             }
         }
-        assert!(lists >= 10, "{lists}");
+        assert!(lists >= 8, "{lists}");
     }
 }

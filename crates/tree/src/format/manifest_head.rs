@@ -76,10 +76,6 @@ impl StoredHead {
         }
     }
 
-    pub fn stamp(&self) -> Stamp {
-        Stamp { generation: Generation(self.generation), version: self.version, nonce: self.nonce }
-    }
-
     /// One that names no file.
     pub fn into_manifest(self) -> Result<Manifest, Problem> {
         Ok(Manifest {
@@ -93,26 +89,5 @@ impl StoredHead {
             corrupt_files: self.corrupt_files.into_iter().collect(),
             ..Manifest::default()
         })
-    }
-}
-
-/// A manifest's place among the others of its partition.
-#[derive(Clone, Copy)]
-pub struct Stamp {
-    pub generation: Generation,
-    pub version: u64,
-    nonce: u64,
-}
-
-impl Stamp {
-    /// `None` if the manifest is corrupt, or of another partition.
-    pub fn parse(bytes: &[u8], partition: &PartitionId) -> Option<Self> {
-        Some(StoredHead::parse(bytes, partition).ok()?.0.stamp())
-    }
-
-    /// Whether it was written after `other`. Of two rivals for one version, each counts as the later.
-    pub fn is_later_than(self, other: Self) -> bool {
-        (self.generation, self.version) >= (other.generation, other.version)
-            && self.nonce != other.nonce
     }
 }

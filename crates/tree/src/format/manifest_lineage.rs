@@ -1,6 +1,6 @@
 //! Which manifests a manifest descends from, as in PostgreSQL's timeline history.
 //!
-//! Counters cannot tell that: once an operator restores an older manifest, versions and flush ids
+//! Counters cannot tell that: once a lost manifest is given up, versions and flush ids
 //! are used again for other contents. But one claim's versions form a line, so a claim and a
 //! version name one manifest for ever.
 
@@ -51,21 +51,9 @@ impl Lineage {
         })
     }
 
-    /// Whether its manifest of `version` is the one that made its last claim.
-    pub fn was_claimed_at(&self, version: u64) -> bool {
-        self.0.last().is_some_and(|claim| claim.first_version == version)
-    }
-
     /// Whether it has the last claim of `other`.
     pub fn descends_from(&self, other: &Self) -> bool {
         self.contains(u64::MAX, other, 0)
-    }
-
-    /// Whether one of its claims replaced the very manifest that the one of lineage `other` at
-    /// `other_version` was to replace.
-    pub fn has_overtaken(&self, other: &Self, other_version: u64) -> bool {
-        let has = |version| self.contains(u64::MAX, other, version);
-        other_version.checked_sub(1).is_some_and(has) && !has(other_version)
     }
 }
 

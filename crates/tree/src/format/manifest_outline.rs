@@ -3,36 +3,32 @@
 use std::cell::RefCell;
 
 use prost::Message;
-use tidemark_protocol::{Offset, PartitionId, sum_fields};
+use tidemark_protocol::{PartitionId, sum_fields};
 
 use super::manifest::{MALFORMED, Manifest, count_list, tags};
-use super::manifest_head::{Stamp, StoredHead};
+use super::manifest_head::StoredHead;
 use super::snapshots::StoredSnapshots;
 use super::sst_meta::{SstId, SstMeta};
-use super::stored_meta::StoredMeta;
 use crate::error::Problem;
 
 pub struct Outline {
     /// It names no file.
     pub head: Manifest,
-    pub stamp: Stamp,
     pub runs: usize,
     /// The files of its runs.
     pub ssts: Vec<SstId>,
     /// The size of those, and of its hot set.
     pub stored_bytes: u64,
     pub snapshot_ids: Vec<u64>,
-    /// The offset that is left if its write is [undone](Manifest::undone).
-    pub offset_if_undone: Offset,
 }
 
 impl Outline {
     pub fn parse(checksummed: &[u8], partition: &PartitionId) -> Result<Self, Problem> {
         let (head, bytes) = StoredHead::parse(checksummed, partition)?;
-        Self::add_up(head.stamp(), head.into_manifest()?, bytes).ok_or(MALFORMED)
+        Self::add_up(head.into_manifest()?, bytes).ok_or(MALFORMED)
     }
 
-    fn add_up(stamp: Stamp, head: Manifest, bytes: &[u8]) -> Option<Self> {
+    fn add_up(head: Manifest, bytes: &[u8]) -> Option<Self> {
         let (ssts, snapshot_ids) = (RefCell::new(Vec::new()), RefCell::new(Vec::new()));
         let size = |file: &[u8], is_of_run: bool| {
             let file = SstMeta::decode(file).ok()?;
@@ -46,20 +42,12 @@ impl Outline {
         sum_fields(bytes, &[tags::SNAPSHOTS], |stored| {
             StoredSnapshots::visit_ids(stored, |id| snapshot_ids.borrow_mut().push(id))
         })?;
-        let offset = |meta: &[u8]| StoredMeta::decode(meta).ok()?.offset.try_into().ok();
-        let before = |undo: &[u8]| sum_fields(undo, &[tags::UNDO_META], offset);
-        let offset_if_undone = match count_list(bytes, tags::UNDO)? {
-            0 => head.offset(),
-            _ => Offset(sum_fields(bytes, &[tags::UNDO], before)? as u64).min(head.offset()),
-        };
         Some(Self {
             head,
-            stamp,
             runs: count_list(bytes, tags::RUNS)?,
             ssts: ssts.into_inner(),
             stored_bytes: stored_bytes as u64,
             snapshot_ids: snapshot_ids.into_inner(),
-            offset_if_undone,
         })
     }
 }

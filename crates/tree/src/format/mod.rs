@@ -7,7 +7,6 @@ pub(crate) mod abbreviated_key;
 mod block;
 mod checksum;
 mod compression;
-mod fence;
 mod file_members;
 mod filter_plan;
 mod fuse_filter;
@@ -36,8 +35,8 @@ mod tree_settings;
 use bytes::Bytes;
 
 pub(crate) use self::block::{Block, Entry, MAX_SHARED_BLOCK_BYTES, PackedBlock, Payload};
+pub(crate) use self::checksum::{encode_with_checksum, verify_checksum};
 pub(crate) use self::compression::{compress, decompress};
-pub(crate) use self::fence::Fence;
 pub(crate) use self::file_members::FileMembers;
 pub(crate) use self::filter_plan::FilterPlan;
 pub(crate) use self::fuse_filter::Filter;
@@ -46,15 +45,13 @@ pub(crate) use self::index::{BlockHandle, Index, IndexGroup};
 pub(crate) use self::index_filter::IndexFilter;
 pub(crate) use self::live_files::{Kept, NamesFiles, live_files};
 pub(crate) use self::manifest::{
-    FlushId, HOT_SET_REVISION, HotSetInfo, MAX_RUNS, Manifest, Predecessor, RunInfo, SetAside,
+    FlushId, HOT_SET_REVISION, HotSetInfo, MANIFEST_SEED, MAX_RUNS, Manifest, Predecessor, RunInfo,
     StoredManifestUpdate,
 };
-pub(crate) use self::manifest_head::Stamp;
-pub(crate) use self::manifest_lineage::Lineage;
-pub(crate) use self::manifest_outline::Outline;
+pub(crate) use self::manifest_lineage::{Claim, Lineage};
 pub use self::partition_meta::{PartitionMeta, Replay};
-pub use self::paths::{COMMIT_FOLDERS, MANIFESTS, file_path, job_of, manifest_path, partition_of};
-pub(crate) use self::paths::{FENCES, Paths};
+pub(crate) use self::paths::Paths;
+pub use self::paths::{file_path, job_of, manifest_path, partition_of};
 pub(crate) use self::result_page::PageBuilder;
 pub use self::result_page::Row;
 pub use self::snapshot_image::{ImageFile, SnapshotImage};

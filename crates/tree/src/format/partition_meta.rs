@@ -1,7 +1,7 @@
 use bytes::Bytes;
 use tidemark_protocol::{
-    Ceiling, ChangelogId, Epoch, Format, Incarnation, LogEpoch, Offset, Settings, SnapshotId,
-    Timestamp, wire,
+    Ceiling, ChangelogId, Epoch, Incarnation, LogEpoch, Offset, Settings, SnapshotId, Timestamp,
+    wire,
 };
 
 use super::tree_settings::TreeSettings;
@@ -49,7 +49,7 @@ pub struct PartitionMeta {
     pub ceiling: Option<Ceiling>,
     /// While this is set, the manifest keeps its predecessor: the state from before the drop.
     pub replay: Option<Replay>,
-    /// The offset of the manifest that an operator has copied back, if that began the replay. Their copy backs a trim up to there.
+    /// The offset of the manifest that an operator has copied back at format 3, if that began the replay. Their copy backs a trim up to there.
     pub copied_back_at: Offset,
     /// This incarnation began with the files of a predecessor.
     pub is_put_back: bool,
@@ -91,59 +91,6 @@ impl Replay {
 }
 
 impl PartitionMeta {
-    /// The lowest format that can store it. The primary must not publish it in a cluster of a lower one.
-    pub fn format(&self) -> Format {
-        // No `..`, so that a new field does not compile until it has been given its format.
-        let Self {
-            incarnation: _,
-            store_id: _,
-            dropped: _,
-            // An earlier release drops it, and then it is not known.
-            dropped_members_id: _,
-            epoch: _,
-            log_epoch: _,
-            owned: _,
-            changelog: _,
-            settings: Settings { retention_ms: _, prefix: _, ref family },
-            offset: _,
-            log_start: _,
-            // An earlier release drops it. The store then counts as whole only from its `log_start`.
-            covered_from: _,
-            stream_time: _,
-            // A node of format 1 drops `Some(true)`. That leaves `None`, which an open distrusts.
-            expects_marker: _,
-            ready_at: _,
-            catch_up_end,
-            ceiling: _,
-            replay: _,
-            // Only a spare leads to it.
-            copied_back_at: _,
-            is_put_back: _,
-            compacted_until: _,
-            without_log,
-            expired_before,
-            opened_at_snapshot,
-            last_snapshot,
-            has_streams_rows,
-            ref topology,
-        } = *self;
-        if family.is_some() {
-            return Format::V4;
-        }
-        if catch_up_end > Offset::ZERO || !topology.is_empty() {
-            return Format::V3;
-        }
-        let knows_of_snapshots = opened_at_snapshot.or(last_snapshot).is_some();
-        match without_log
-            || expired_before > Timestamp::ZERO
-            || knows_of_snapshots
-            || has_streams_rows
-        {
-            true => Format::V2,
-            false => Format::V1,
-        }
-    }
-
     /// Its settings, as a description has them.
     pub fn wire_settings(&self) -> wire::Settings {
         wire::Settings { without_log: self.without_log, ..(&self.settings).into() }

@@ -9,14 +9,10 @@ use super::manifest_outline::Outline;
 use super::sst_meta::SstId;
 use crate::error::{Error, Problem};
 
-/// The folder of all manifests.
-pub const MANIFESTS: &str = "manifests";
-pub const FENCES: &str = "fences";
-const SPARES: &str = "spares";
-/// The folders that a commit writes to, in that order.
-pub const COMMIT_FOLDERS: [&str; 2] = [MANIFESTS, SPARES];
+/// No object is there from format 4 on, but errors name a manifest by its path in this folder.
+const MANIFESTS: &str = "manifests";
 
-/// Where one partition's manifest, spare, fence and files are.
+/// The names of one partition's manifest and files.
 pub struct Paths {
     pub partition: PartitionId,
     /// Of the partition's name.
@@ -33,14 +29,6 @@ impl Paths {
         let manifest = manifest_path(&partition);
         let folder = format!("files/{:03x}/{partition}", hash >> 52);
         Self { partition, hash, manifest, folder }
-    }
-
-    pub fn fence(&self) -> String {
-        format!("{FENCES}/{}", self.partition)
-    }
-
-    pub fn spare(&self) -> String {
-        format!("{SPARES}/{}", self.partition)
     }
 
     /// It has no spare capacity, since each open file keeps its path, and so does each that waits to be deleted.
@@ -71,7 +59,7 @@ impl Paths {
     }
 }
 
-/// Where the partition's manifest is in the bucket.
+/// The name of the partition's manifest.
 pub fn manifest_path(partition: &PartitionId) -> String {
     format!("{MANIFESTS}/{partition}")
 }
@@ -84,7 +72,7 @@ pub fn file_path(partition: &PartitionId, file: FileId) -> String {
 /// What follows the folders in the path of a manifest, a file or a folder of either: `JOB/...`.
 fn owned_part(path: &str) -> Option<&str> {
     match path.split_once('/')? {
-        (MANIFESTS | FENCES | SPARES, rest) => Some(rest),
+        (MANIFESTS, rest) => Some(rest),
         ("files", rest) => Some(rest.split_once('/')?.1),
         _ => None,
     }

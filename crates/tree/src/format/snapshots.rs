@@ -246,26 +246,6 @@ impl Snapshots {
         repack(self.list.iter().cloned().chain([new]), &table, &[])
     }
 
-    /// With those of `later`, a manifest of another history. They come last, in place of any of the same ids or names.
-    pub fn followed_by(&self, later: &Self) -> Self {
-        let moved = later.list.iter().cloned().map(|mut snapshot| {
-            for run in &mut snapshot.runs {
-                run.flush_id = 0;
-                run.files.iter_mut().for_each(|it| it.start += self.files.len() as u32);
-            }
-            snapshot
-        });
-        let names =
-            later.list.iter().filter(|it| it.is_complete).filter_map(|it| it.label.as_ref());
-        let names = BTreeSet::from_iter(names.map(|label| &label.name));
-        let is_replaced = |it: &Snapshot| {
-            later.get(it.id).is_some()
-                || it.label.as_ref().is_some_and(|it| names.contains(&it.name))
-        };
-        let own = self.list.iter().filter(|it| !is_replaced(it)).cloned();
-        repack(own.chain(moved), &Vec::from_iter(self.files.iter().chain(&later.files)), &[])
-    }
-
     /// Without those that are not `wanted`, and without the files that only those have.
     pub fn filtered(&self, wanted: impl Fn(&Snapshot) -> bool) -> Self {
         let list = self.list.iter().filter(|snapshot| wanted(snapshot)).cloned();

@@ -112,11 +112,6 @@ impl SstMeta {
         Self { generation: id.generation.0, nonce: id.nonce, ..Self::default() }
     }
 
-    /// Without all but its name.
-    pub fn only_id(&self) -> Self {
-        Self::of_id(self.id())
-    }
-
     pub fn id(&self) -> SstId {
         SstId { generation: Generation(self.generation), nonce: self.nonce }
     }

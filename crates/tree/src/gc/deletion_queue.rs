@@ -11,7 +11,7 @@ use crate::constants::{
     DELETE_WARNING_INTERVAL, DELETION_QUEUE_FILES, SLOW_DELETE,
 };
 use crate::format::partition_of;
-use crate::manifest::ManifestStore;
+use crate::manifest::are_live;
 use crate::resources::{Deletion, Resources};
 
 /// Without a disk cache, the checks before deletes take about this part of the GET budget.
@@ -27,7 +27,6 @@ const DELETE_ROUND_FILES: usize = 64 * DELETE_BATCH_FILES;
 /// retried separately, so that they delay no others.
 pub struct DeletionQueue {
     env: Env,
-    store: Arc<dyn ManifestStore>,
     retries: Mutex<Retries>,
     added: Notify,
 }
@@ -41,8 +40,8 @@ struct Retries {
 }
 
 impl DeletionQueue {
-    pub fn new(env: Env, store: Arc<dyn ManifestStore>) -> Arc<Self> {
-        Arc::new(Self { env, store, retries: Mutex::default(), added: Notify::new() })
+    pub fn new(env: Env) -> Arc<Self> {
+        Arc::new(Self { env, retries: Mutex::default(), added: Notify::new() })
     }
 
     /// Starts to delete what comes out of `queued`, until the tasks are dropped.
@@ -130,7 +129,7 @@ async fn delete_round(
     for some in partitions.chunks(at_once) {
         let next_step = queue.env.now() + interval * some.len() as u32;
         for batch in some.concat().chunks(DELETE_BATCH_FILES) {
-            if let Err((failed, _)) = delete(&*queue.store, resources, batch).await {
+            if let Err((failed, _)) = delete(resources, batch).await {
                 queue.add_retries(failed);
             }
         }
@@ -152,7 +151,7 @@ async fn retry_loop(queue: Arc<DeletionQueue>, resources: Weak<Resources>) {
                 let (batch, later) = rest.split_at(rest.len().min(batch_files).min(most_files));
                 let began = env.now();
                 rest = later;
-                let deleted = delete(&*queue.store, &resources, batch).await;
+                let deleted = delete(&resources, batch).await;
                 // Without bulk deletes each file takes its time, and a large batch always times out.
                 most_files = match (env.now() - began < SLOW_DELETE, &deleted) {
                     (true, _) => (2 * most_files).min(DELETE_BATCH_FILES),
@@ -179,16 +178,14 @@ async fn retry_loop(queue: Arc<DeletionQueue>, resources: Weak<Resources>) {
 
 /// Deletes those of `paths` that no stored manifest needs. Returns those to retry, and why.
 ///
-/// No file is deleted anywhere else. No manifest that a node writes names an obsolete file, but one that an
-/// operator restores may. For the same reason a partition keeps all its files while its manifest is corrupt.
+/// No file is deleted anywhere else. A partition keeps all its files while its manifest is corrupt.
 async fn delete(
-    store: &dyn ManifestStore,
     resources: &Weak<Resources>,
     paths: &[String],
 ) -> Result<(), (Vec<String>, String)> {
     let Some(resources) = resources.upgrade() else { return Ok(()) };
     let (mut unnamed, mut failed, mut problem) = (Vec::new(), Vec::new(), None);
-    for (path, is_live) in store.is_live(&resources, paths).await {
+    for (path, is_live) in are_live(&resources, paths).await {
         match is_live {
             Ok(true) => {}
             Ok(false) => unnamed.push(path),

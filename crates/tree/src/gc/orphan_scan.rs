@@ -101,8 +101,8 @@ pub async fn scan_for_orphans(manifest: &Arc<ManifestWriter>) -> bool {
 
 /// No listing shows that a piece is lost. A new primary finds that out as it copies them all.
 async fn mark_lost_pieces(manifest: &Arc<ManifestWriter>) {
-    let (io, bundles) = (&manifest.io, manifest.io.resources.bundles.as_ref());
-    let entry = bundles.and_then(|it| it.at_hand(&io.paths.partition)).unwrap_or_default();
+    let io = &manifest.io;
+    let entry = io.resources.bundles.at_hand(&io.paths.partition).unwrap_or_default();
     for &(file, _) in entry.pieces.iter().filter(|(_, piece)| piece.is_lost()) {
         let _ = manifest.check_file(&io.paths.file(file.into())).await;
     }

@@ -9,8 +9,8 @@ use tidemark_protocol::{Generation, Offset, wire};
 use super::summarize_snapshots;
 use crate::error::Error;
 use crate::format::{PartitionMeta, Paths, SstId};
-use crate::manifest::{Decoding, Described, ManifestStore, Unsettled};
-use crate::resources::{Priority, Resources};
+use crate::manifest::{Decoding, load_manifest};
+use crate::resources::Resources;
 
 /// A partition as storage has it. All is empty if it never had a manifest.
 #[derive(Debug, Default)]
@@ -32,32 +32,28 @@ pub struct StoredPartition {
     pub trim_limit: Offset,
     /// The path of a file of its runs that is marked as corrupt.
     pub corrupt_file: Option<String>,
-    /// What its primary has yet to settle with its spare.
-    pub unsettled: Unsettled,
     ssts: Vec<SstId>,
 }
 
 /// See [`Forest::describe`](crate::Forest::describe).
 pub async fn describe(
-    store: &dyn ManifestStore,
     resources: &Resources,
     paths: &Paths,
     with_snapshots: bool,
 ) -> Result<StoredPartition, Error> {
     let decoding = if with_snapshots { Decoding::Snapshots } else { Decoding::Outline };
-    let Some(Described { loaded: (object, _charge), outline: own, trim_limit, unsettled }) =
-        store.describe(resources, paths, decoding).await?
-    else {
-        return Ok(StoredPartition::default());
-    };
-    let snapshots = match decoding.is_whole(&object.bytes) {
-        true => summarize_snapshots(&paths.parse_manifest(&object.bytes)?),
+    let found = resources.bundles.read(&paths.partition).await?;
+    let Some(entry) = &found.entry else { return Ok(StoredPartition::default()) };
+    let _charge = decoding.charge(resources, &entry.manifest).await?;
+    let own = paths.parse_outline(&entry.manifest)?;
+    let certain = own.head.meta.as_ref().filter(|_| !found.is_in_doubt && !with_snapshots);
+    let snapshots = match decoding.is_whole(&entry.manifest) {
+        true => summarize_snapshots(&paths.parse_manifest(&entry.manifest)?),
         false => Vec::new(),
     };
     let corrupt = own.ssts.iter().find(|id| own.head.corrupt_files.contains(&id.nonce));
     Ok(StoredPartition {
-        trim_limit: if with_snapshots { Offset::ZERO } else { trim_limit },
-        unsettled,
+        trim_limit: certain.map_or(Offset::ZERO, PartitionMeta::trim_limit),
         corrupt_file: corrupt.map(|&id| paths.file(id)),
         generation: own.head.generation,
         meta: own.head.meta.unwrap_or_default(),
@@ -71,7 +67,6 @@ pub async fn describe(
 
 /// See [`Forest::find_damaged_file`](crate::Forest::find_damaged_file).
 pub async fn find_damaged_file(
-    store: &dyn ManifestStore,
     resources: &Resources,
     paths: Paths,
     StoredPartition { ssts, corrupt_file, .. }: StoredPartition,
@@ -80,8 +75,7 @@ pub async fn find_damaged_file(
     let mut ssts = BTreeSet::from_iter(ssts);
     let has_rows = |path: &String| paths.file_id(path).is_some_and(|id| ssts.contains(&id));
     let known = reported.into_iter().find(has_rows).or(corrupt_file);
-    let bundles = resources.bundles.as_ref();
-    let entry = bundles.and_then(|it| it.at_hand(&paths.partition)).unwrap_or_default();
+    let entry = resources.bundles.at_hand(&paths.partition).unwrap_or_default();
     ssts.retain(|&id| entry.piece(id.into()).is_none());
     if known.is_some() || ssts.is_empty() {
         return Ok(known);
@@ -92,17 +86,16 @@ pub async fn find_damaged_file(
     let walked = resources.storage.walk(&paths.folder, Arc::new(visit)).await;
     walked.map_err(|error| Error::Unavailable(error.to_string()))?;
     let mut unlisted = std::mem::take(&mut *unlisted.lock());
-    if let Some(bundles) = bundles.filter(|_| !unlisted.is_empty()) {
-        let entry = bundles.read(&paths.partition).await?.entry.unwrap_or_default();
+    if !unlisted.is_empty() {
+        let entry = resources.bundles.read(&paths.partition).await?.entry.unwrap_or_default();
         unlisted.retain(|&id| entry.piece(id.into()).is_none());
     }
     if unlisted.is_empty() {
         return Ok(None);
     }
     // A compaction may have replaced them since the manifest was read.
-    let limit = (&resources.manifests.summaries, 0);
-    let fetched = store.load(resources, &paths, Priority::Read, limit, Decoding::Outline).await?;
-    let Some((object, _charge)) = fetched else { return Ok(None) };
-    let named = paths.parse_outline(&object.bytes)?.ssts;
+    let fetched = load_manifest(resources, &paths, Decoding::Outline).await?;
+    let Some((bytes, _charge)) = fetched else { return Ok(None) };
+    let named = paths.parse_outline(&bytes)?.ssts;
     Ok(named.into_iter().find(|id| unlisted.contains(id)).map(|id| paths.file(id)))
 }

@@ -17,8 +17,7 @@ use crate::format::{
     Manifest, NamesFiles, PartitionMeta, Paths, Snapshot, SstMeta, live_files, partition_of,
     verify_file,
 };
-pub use crate::manifest::Unsettled;
-use crate::manifest::{Decoding, ManifestStore, Scope, list_files};
+use crate::manifest::{Decoding, list_files, load_manifest, read_manifest};
 use crate::resources::{Priority, Resources};
 use crate::sst::{PartitionIo, Sst};
 
@@ -111,60 +110,50 @@ impl PartitionList {
     }
 }
 
-/// The first partitions of `scope`, at or after `from`.
+/// The first partitions at or after `from`, of one `job` or of all, and of those `slots` or of all.
 pub async fn list_partitions(
-    store: &dyn ManifestStore,
     resources: &Resources,
-    scope: Scope<'_>,
+    (job, slots): (Option<&Name>, Option<&BTreeSet<u32>>),
     from: Option<ListPosition>,
 ) -> Result<PartitionList, Error> {
     let (part, most_bytes) = PARTITION_LIST_BYTES;
     let max_bytes = (resources.config.memory_bytes / part).clamp(4 * LISTED_BYTES.0, most_bytes);
-    let list = Arc::new(Mutex::new(PartitionList::default()));
-    let shared = list.clone();
-    let visit = Arc::new(move |id: PartitionId| {
-        let position = ((id.task.job, id.store), id.task.index);
-        if Some(&position) >= from.as_ref() {
-            shared.lock().add(position, max_bytes);
+    let list = Mutex::new(PartitionList::default());
+    let visit = |id: &PartitionId| {
+        let position = ((id.task.job.clone(), id.store.clone()), id.task.index);
+        if job.is_none_or(|job| id.task.job == *job) && Some(&position) >= from.as_ref() {
+            list.lock().add(position, max_bytes);
         }
-    });
-    store.walk(resources, scope, visit).await?;
-    Ok(std::mem::take(&mut *list.lock()))
+    };
+    resources.bundles.partitions(slots, visit).await?;
+    Ok(list.into_inner())
 }
 
 /// See [`Forest::inspect`](crate::Forest::inspect).
 pub async fn summarize_manifest(
-    store: &dyn ManifestStore,
     resources: &Resources,
     paths: &Paths,
 ) -> Result<Option<ManifestSummary>, Error> {
-    with_manifest(store, resources, paths, |manifest| summary_of(paths, manifest)).await
+    with_manifest(resources, paths, |manifest| summary_of(paths, manifest)).await
 }
 
 /// See [`Forest::kept_files`](crate::Forest::kept_files).
-pub async fn kept_files(
-    store: &dyn ManifestStore,
-    resources: &Resources,
-    paths: &Paths,
-) -> Result<Vec<FileSummary>, Error> {
+pub async fn kept_files(resources: &Resources, paths: &Paths) -> Result<Vec<FileSummary>, Error> {
     let list = |manifest: Manifest| {
         let mut seen = BTreeSet::from_iter(manifest.current_files().map(SstMeta::id));
         let kept = manifest.kept.ssts().filter(|file| seen.insert(file.id()));
         kept.map(|file| summarize(paths, file)).collect()
     };
-    Ok(with_manifest(store, resources, paths, list).await?.unwrap_or_default())
+    Ok(with_manifest(resources, paths, list).await?.unwrap_or_default())
 }
 
 async fn with_manifest<T>(
-    store: &dyn ManifestStore,
     resources: &Resources,
     paths: &Paths,
     look: impl FnOnce(Manifest) -> T,
 ) -> Result<Option<T>, Error> {
-    let limit = (&resources.manifests.summaries, 0);
-    let (object, _charge) =
-        store.load(resources, paths, Priority::Read, limit, Decoding::Whole).await?.unzip();
-    Ok(object.map(|object| paths.parse_manifest(&object.bytes)).transpose()?.map(look))
+    let (bytes, _charge) = load_manifest(resources, paths, Decoding::Whole).await?.unzip();
+    Ok(bytes.map(|bytes| paths.parse_manifest(&bytes)).transpose()?.map(look))
 }
 
 fn summary_of(paths: &Paths, manifest: Manifest) -> ManifestSummary {
@@ -202,19 +191,12 @@ pub struct Garbage {
 }
 
 /// See [`Forest::find_garbage`](crate::Forest::find_garbage).
-pub async fn find_garbage(
-    store: &dyn ManifestStore,
-    resources: &Resources,
-    paths: &Paths,
-) -> Result<Garbage, Error> {
+pub async fn find_garbage(resources: &Resources, paths: &Paths) -> Result<Garbage, Error> {
     // A partition of pieces has no orphans, and its primary knows of the snapshots that have come since.
-    let at_hand = resources.bundles.as_ref().and_then(|it| it.at_hand(&paths.partition));
+    let at_hand = resources.bundles.at_hand(&paths.partition);
     let (listed, manifest) = match at_hand.filter(|entry| !entry.has_objects) {
         Some(entry) => (Vec::new(), Some(paths.parse_manifest(&entry.manifest)?)),
-        None => (
-            list_files(resources, paths).await?,
-            store.read(resources, paths, Priority::Read).await?,
-        ),
+        None => (list_files(resources, paths).await?, read_manifest(resources, paths).await?),
     };
     let Some(manifest) = manifest else { return Ok(Garbage::default()) };
     let (live, snapshots) = (live_files(&manifest), manifest.kept.snapshots.list());
@@ -226,12 +208,11 @@ pub async fn find_garbage(
 
 /// See [`Forest::check_file`](crate::Forest::check_file).
 pub async fn check_file(
-    store: &dyn ManifestStore,
     resources: &Arc<Resources>,
     path: &str,
 ) -> Result<Option<FileSummary>, Error> {
     let Some(paths) = partition_of(path).map(Paths::new) else { return Ok(None) };
-    let manifest = store.read(resources, &paths, Priority::Read).await?;
+    let manifest = read_manifest(resources, &paths).await?;
     let mut files = manifest.iter().flat_map(Manifest::named_files);
     let Some(meta) = files.find(|meta| paths.file(meta.id()) == path) else { return Ok(None) };
     let io =

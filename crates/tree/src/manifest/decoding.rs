@@ -9,7 +9,7 @@ use crate::resources::{Charge, Resources};
 #[derive(Clone, Copy)]
 pub enum Decoding {
     Whole,
-    /// Its [`Outline`](crate::format::Outline).
+    /// Its outline.
     Outline,
     /// Its outline, and all of it if it has snapshots, since those share the lists of its runs.
     Snapshots,
@@ -25,7 +25,7 @@ impl Decoding {
     }
 
     /// The memory that it takes, unless that is little.
-    pub(super) async fn charge(
+    pub async fn charge(
         self,
         resources: &Resources,
         manifest: &[u8],

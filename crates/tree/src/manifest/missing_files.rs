@@ -78,20 +78,14 @@ async fn remove_readable(io: &PartitionIo, ids: &mut BTreeSet<SstId>) -> Result<
 
 /// All the partition's files in the bucket, whether the manifest names them or not.
 pub async fn list_files(resources: &Resources, paths: &Paths) -> Result<Vec<SstId>, Error> {
-    let (mut files, has_objects) = list_pieces(resources, paths).await?;
-    if has_objects {
+    let entry = resources.bundles.read_nearby(&paths.partition).await?.unwrap_or_default();
+    let mut files = Vec::from_iter(entry.pieces.iter().map(|&(file, _)| file.into()));
+    if entry.has_objects {
         let listed = resources.storage.list(&paths.folder).await;
         let listed = listed.map_err(|error| Error::Unavailable(error.to_string()))?;
         files.extend(listed.iter().filter_map(|object| paths.file_id(&object.path)));
     }
     Ok(files)
-}
-
-/// Those that are in bundles, and whether there can be others.
-async fn list_pieces(resources: &Resources, paths: &Paths) -> Result<(Vec<SstId>, bool), Error> {
-    let Some(bundles) = &resources.bundles else { return Ok((Vec::new(), true)) };
-    let entry = bundles.read_nearby(&paths.partition).await?.unwrap_or_default();
-    Ok((entry.pieces.iter().map(|&(file, _)| file.into()).collect(), entry.has_objects))
 }
 
 /// Listings may fail, and a folder full of orphans may take longer than a claim has, though only a primary can

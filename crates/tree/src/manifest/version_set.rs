@@ -3,18 +3,17 @@
 use std::sync::Arc;
 
 use arc_swap::{ArcSwapOption, Guard};
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_env::{Pool, Prefetches, Spawned};
 use tidemark_protocol::Generation;
-use tidemark_storage::Object;
 use tokio::sync::watch;
 
 use super::decoding::Decoding;
-use super::per_partition::FileCopier;
-use super::store::ManifestStore;
-use crate::constants::{FEW_FILES_BYTES, NEXT_MANIFEST_BYTES};
+use super::stored::load_manifest;
+use crate::constants::FEW_FILES_BYTES;
 use crate::error::Error;
-use crate::format::{Fence, Manifest, SstId};
+use crate::format::{Manifest, SstId};
 use crate::resources::{Charge, FileListCharge, Need, Priority, WeakRegistry};
 use crate::row_cache::{RowCache, RowCaches, SuperVersion, catch_up_loop};
 use crate::sst::{PartitionIo, Sst};
@@ -24,10 +23,9 @@ use crate::version::Version;
 pub type VersionSets = WeakRegistry<u64, VersionSet>;
 
 /// One replica's current version. It moves to later manifests of the same history, or starts over
-/// if storage has one of another history, as after a restore.
+/// if storage has one of another history, as after the drop of a lost one.
 pub struct VersionSet {
     pub io: Arc<PartitionIo>,
-    pub store: Arc<dyn ManifestStore>,
     registry: Arc<VersionSets>,
     serial: u64,
     current: ArcSwapOption<SuperVersion>,
@@ -38,11 +36,8 @@ pub struct VersionSet {
     state: Mutex<State>,
     /// For the files of the current version, or of a larger one that is being loaded.
     file_list: Mutex<FileListCharge>,
-    /// The highest fence of the histories that it has left.
-    abandoned: Mutex<Fence>,
-    /// The highest generation of a spare, or that a listing has shown above that of the primary or its claim.
+    /// The highest generation that a listing has shown above that of the primary or its claim.
     pub(super) listed_generation: Mutex<Generation>,
-    pub copier: FileCopier,
 }
 
 #[derive(Default)]
@@ -57,7 +52,6 @@ struct State {
 impl VersionSet {
     pub fn new(
         io: Arc<PartitionIo>,
-        store: Arc<dyn ManifestStore>,
         row_caches: &Arc<RowCaches>,
         registry: &Arc<VersionSets>,
     ) -> Arc<Self> {
@@ -67,16 +61,13 @@ impl VersionSet {
         registry.get_or_insert(serial, || Self {
             file_list,
             io,
-            store,
             registry: registry.clone(),
             serial,
             current: ArcSwapOption::empty(),
             rows,
             row_caches: row_caches.clone(),
             state: Mutex::default(),
-            abandoned: Mutex::default(),
             listed_generation: Mutex::default(),
-            copier: FileCopier::default(),
         })
     }
 
@@ -110,15 +101,9 @@ impl VersionSet {
         async move { _ = rows.wait_for(|rows| !Arc::ptr_eq(rows, &own)).await }
     }
 
-    /// The highest that this replica has seen.
-    pub fn fence(&self) -> Fence {
-        let current = self.current().map(|version| version.fence()).unwrap_or_default();
-        current.max(self.abandoned.lock().clone())
-    }
-
     /// Whether one of the `listed` files is of a generation above `own`. If so, later claims go past it.
     ///
-    /// It is a successor's, or a restore has taken its generation back. Only a higher one may delete it.
+    /// It is a successor's, or that of a primary whose manifest is lost. Only a higher one may delete it.
     pub fn note_later_files(&self, listed: &[SstId], own: Generation) -> bool {
         let later = listed.iter().map(|id| id.generation).max().filter(|&highest| highest > own);
         later.inspect(|&generation| self.note_generation(generation)).is_some()
@@ -130,28 +115,19 @@ impl VersionSet {
         *noted = generation.max(*noted);
     }
 
-    /// As [`ManifestStore::load`], but a manifest that this replica has seen must still be there.
+    /// As [`load_manifest`], but a manifest that this replica has seen must still be there.
     ///
     /// It fails unless there is room for its files. Many new ones come with a charge, to be kept until they are open.
-    pub async fn fetch_manifest(
-        &self,
-        priority: Priority,
-    ) -> Result<(Option<Object>, Option<Charge>), Error> {
-        let (io, current) = (&self.io, self.current());
-        let (manifests, (part, least_bytes)) = (&io.resources.manifests, NEXT_MANIFEST_BYTES);
-        let open_bytes = current.map(|version| version.file_list_bytes());
-        let limit = (&manifests.first_loads, open_bytes.map_or(0, |it| it / part + least_bytes));
-        let (object, decoding) = match self
-            .store
-            .load(&io.resources, &io.paths, priority, limit, Decoding::Whole)
-            .await?
-        {
-            Some(fetched) => fetched,
-            None if open_bytes.is_some() => return Err(Error::missing(&io.paths.manifest)),
-            None => return Ok((None, None)),
-        };
-        let charge = self.admit(&object.bytes, open_bytes, decoding).await?;
-        Ok((Some(object), charge))
+    pub async fn fetch_manifest(&self) -> Result<Option<(Bytes, Option<Charge>)>, Error> {
+        let (io, open_bytes) = (&self.io, self.current().map(|it| it.file_list_bytes()));
+        match load_manifest(&io.resources, &io.paths, Decoding::Whole).await? {
+            Some((bytes, decoding)) => {
+                let charge = self.admit(&bytes, open_bytes, decoding).await?;
+                Ok(Some((bytes, charge)))
+            }
+            None if open_bytes.is_some() => Err(Error::missing(&io.paths.manifest)),
+            None => Ok(None),
+        }
     }
 
     /// Makes room for the files of a `manifest`, of which `open_bytes` are open. Many new ones come with a charge.
@@ -214,8 +190,6 @@ impl VersionSet {
         if !version.descends_from(&current) {
             let partition = &self.io.paths.partition;
             tracing::info!(%partition, "the manifest does not follow the last one; dropping the cached rows");
-            let highest = self.fence();
-            *self.abandoned.lock() = highest;
             state.catch_up = None;
             self.rows.send_replace(new_row_cache(&self.io, &self.row_caches));
             version.objects().for_each(|file| file.set_obsolete(false));

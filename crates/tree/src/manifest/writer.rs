@@ -11,18 +11,19 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
+use tidemark_bundle::Claim;
 use tidemark_env::Env;
 use tidemark_protocol::Generation;
 use tokio::sync::watch;
 
-use super::missing_files::{MissingFiles, list_files, unlisted};
-use super::store::{Claimed, Commit, Committer};
+use super::claim::{Claimed, stage};
+use super::missing_files::MissingFiles;
+use super::stored::read_manifest;
 use super::update_feed::UpdateFeed;
 use super::version_set::VersionSet;
 use crate::constants::{COMMIT_COPIES_PART, SMALL_UPDATE_BYTES};
 use crate::error::Error;
 use crate::format::{Manifest, NamesFiles, SstId, SstMeta, live_files};
-use crate::resources::Priority;
 use crate::row_cache::SuperVersion;
 use crate::sst::{PartitionIo, Sst};
 use crate::version::Version;
@@ -34,7 +35,7 @@ pub struct ManifestWriter {
     pub io: Arc<PartitionIo>,
     pub generation: Generation,
     pub versions: Arc<VersionSet>,
-    committer: Box<dyn Committer>,
+    claim: Claim,
     /// Changes only under `in_doubt`.
     current: ArcSwap<SuperVersion>,
     /// Locked by each commit. True once one has lost, or was abandoned and may still land.
@@ -50,19 +51,19 @@ pub struct ManifestWriter {
 impl ManifestWriter {
     /// `on_commit` is called after each commit, before the next commit can start.
     pub fn new(versions: &Arc<VersionSet>, claimed: Claimed, on_commit: OnCommit) -> Arc<Self> {
-        let Claimed { version, bytes, missing, committer, superseded } = claimed;
+        let Claimed { version, bytes, missing, claim } = claimed;
         let current = SuperVersion::new(version.clone(), versions.rows());
         let writer = Arc::new(Self {
             io: versions.io.clone(),
             generation: version.generation,
             versions: versions.clone(),
             current: Arc::new(current).into(),
-            committer,
+            claim,
             in_doubt: false.into(),
             is_retiring: AtomicBool::default(),
             missing,
             updates: UpdateFeed::new(),
-            superseded,
+            superseded: watch::Sender::default(),
             on_commit,
         });
         if let Some(bytes) = bytes {
@@ -109,29 +110,19 @@ impl ManifestWriter {
         let base = self.version();
         let Some(next) = change(&base) else { return Ok(()) };
         let next = next.without_outgrown_hot_set(base.run_bytes());
-        let (mut added, began) = (next.added_since(&base), io.resources.env.now());
+        let mut added = next.added_since(&base);
         added.extend_from_slice(uploads);
-        let manifest = self.committer.annotate(next.to_manifest(), &base, &next, &added);
-        let bytes = manifest.encode(&io.paths.partition, io.resources.env.random());
+        let bytes = next.to_manifest().encode(&io.paths.partition, io.resources.env.random());
         drop(copying);
         *in_doubt = true;
-        let on_stored = &|next| {
-            let next = self.adopt(next, bytes.clone());
-            (self.on_commit)();
-            next
-        };
-        let (replaced, uploads) = (base.clone(), uploads.to_vec());
-        let commit = Commit {
-            is_repeatable: is_repeatable(&base, &next),
-            on_stored,
-            on_confirmed: Box::new(move |next| delete_obsolete(&replaced, next, &uploads)),
-            bytes: bytes.clone(),
-            base,
-            next,
-            added,
-            began,
-        };
-        self.committer.commit(commit).await.inspect_err(|_| _ = self.give_up())?;
+        let staged = stage(&self.claim, &next, &bytes, &added).map_err(|_| self.give_up())?;
+        added.iter().for_each(|file| file.set_obsolete(false));
+        let mut unconfirmed = Unconfirmed(added);
+        staged.confirmed().await.map_err(|_| self.give_up())?;
+        unconfirmed.0.clear();
+        let next = self.adopt(next, bytes);
+        (self.on_commit)();
+        delete_obsolete(&base, &next, uploads);
         match self.is_retiring.load(Relaxed) {
             true => _ = self.give_up(),
             false => *in_doubt = false,
@@ -145,31 +136,11 @@ impl ManifestWriter {
         self.is_retiring.store(true, Relaxed);
     }
 
-    /// Commits once more if the spare in storage is missing, corrupt or behind.
-    pub async fn mend_spare(self: &Arc<Self>) -> Result<(), Error> {
-        let (io, own) = (&self.io, self.version());
-        if own.number == 0 || !io.resources.keeps_spares() {
-            return Ok(());
-        }
-        self.wait_for_spare().await?;
-        if self.committer.lacks_second_copy(&self.versions, &own).await? {
-            let again = |base: &Version| Some(base.next(base.meta.clone(), base.runs.clone()));
-            let writer = self.clone();
-            uncancelled(&io.resources.env, async move { writer.commit(again).await }).await?;
-        }
-        self.wait_for_spare().await
-    }
-
-    /// Completes once the spare has every commit that has ended.
-    pub async fn wait_for_spare(&self) -> Result<(), Error> {
-        self.committer.wait_until_confirmed().await
-    }
-
     /// Calls `inspect` between commits, unless the last one's outcome is unknown. By then every later primary
     /// is sure to have a higher generation.
     pub async fn when_settled(&self, inspect: impl FnOnce(&Version)) {
         let (in_doubt, version) = (self.in_doubt.lock().await, self.version());
-        if !*in_doubt && self.committer.settle(&version).await {
+        if !*in_doubt && version.number > 0 {
             inspect(&version);
         }
     }
@@ -218,26 +189,7 @@ impl ManifestWriter {
         outcome
     }
 
-    /// If a manifest is set aside, fails and names a file that it lacks. Once it lacks none, restores it just
-    /// as an operator would, and gives up.
-    pub async fn restore_set_aside(&self) -> Result<(), Error> {
-        let io = &self.io;
-        let Some(kept) = self.version().kept.set_aside.clone() else { return Ok(()) };
-        let missing = unlisted(kept.ssts.iter(), &list_files(&io.resources, &io.paths).await?);
-        let mut in_doubt = self.in_doubt.lock().await;
-        if self.version().kept.set_aside.is_none() {
-            return Ok(());
-        }
-        if let Some(id) = kept.ssts.iter().map(SstMeta::id).find(|id| missing.contains(id)) {
-            return Err(Error::missing(&io.paths.file(id)));
-        }
-        if !std::mem::replace(&mut *in_doubt, true) {
-            self.committer.put_back(&self.version(), kept.manifest.clone()).await;
-        }
-        Err(self.give_up())
-    }
-
-    /// Turns `Corrupt` into `Superseded` if a later primary or a restore has replaced its manifest.
+    /// Turns `Corrupt` into `Superseded` if a later primary has replaced its manifest.
     /// The file may have been deleted for that reason.
     pub async fn explain(&self, error: Error) -> Error {
         let Error::Corrupt { .. } = error else { return error };
@@ -246,8 +198,8 @@ impl ManifestWriter {
             found.generation > self.generation
                 || !found.lineage.contains(found.version, &own.lineage, own.number)
         };
-        let (io, store) = (&self.io, &self.versions.store);
-        let read = || store.read(&io.resources, &io.paths, Priority::Read);
+        let io = &self.io;
+        let read = || read_manifest(&io.resources, &io.paths);
         if io.retry_until_available(read).await.ok().flatten().is_some_and(is_replaced) {
             return self.give_up();
         }
@@ -295,10 +247,14 @@ pub async fn uncancelled(
     outcome.await.unwrap_or_else(|_| Err(Error::stopping()))
 }
 
-/// Whether a replay of the log would lead from `base` to `next` again.
-fn is_repeatable(base: &Version, next: &Version) -> bool {
-    let store = |it: &Version| it.meta.as_ref().map(|it| (it.incarnation, it.dropped, it.replay));
-    store(base) == store(next) && Arc::ptr_eq(&base.kept.snapshots, &next.kept.snapshots)
+/// The files of a commit whose outcome this node may never learn. It then has their partition scanned for orphans.
+struct Unconfirmed(Vec<Arc<Sst>>);
+
+impl Drop for Unconfirmed {
+    fn drop(&mut self) {
+        let object = self.0.iter().find(|file| !file.is_piece());
+        object.inspect(|file| file.io.resources.obsolete_files.note_late_put(&file.path));
+    }
 }
 
 /// Deletes the files that are live in `base`, and not in `next`, which has been committed in its place.

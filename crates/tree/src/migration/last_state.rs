@@ -3,9 +3,27 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use prost::Message;
 use tidemark_protocol::{ChangelogId, Generation};
 
-use crate::format::{Fence, Lineage, Manifest, PartitionMeta, Paths, Predecessor, Replay};
+use super::fence::Fence;
+use crate::format::{
+    Lineage, MANIFEST_SEED, Manifest, PartitionMeta, Paths, Predecessor, Replay, verify_checksum,
+};
+
+/// The one field of an old manifest that matters, and that format 4 lacks.
+#[derive(Message)]
+struct OldFields {
+    #[prost(message, optional, tag = 15)]
+    set_aside: Option<SetAside>,
+}
+
+/// A manifest that a claim has undone for lack of a file. It may have rows that the log has lost.
+#[derive(Message)]
+struct SetAside {
+    #[prost(bytes = "vec", tag = 1)]
+    manifest: Vec<u8>,
+}
 
 /// The manifest that follows the last one that was confirmed, with a generation and epochs above all that the partition
 /// has had. `None` if that one is lost.
@@ -15,7 +33,7 @@ pub fn last_state(
     fence: &Fence,
     has_only_a_fence: bool,
 ) -> Option<Manifest> {
-    let [manifest, spare] = stored.map(|it| paths.parse_manifest(it?).ok());
+    let [manifest, spare] = stored.map(|it| parse(paths, it?));
     let (place, partition) = (|it: &Manifest| (it.generation, it.version), &paths.partition);
     // A later primary has written no spare, so this one may lack anything.
     let is_stale = |it: &Manifest| {
@@ -38,10 +56,6 @@ pub fn last_state(
             return None;
         }
     };
-    let set_aside = last.kept.set_aside.take();
-    if let Some(later) = set_aside.and_then(|it| paths.parse_manifest(&it.manifest).ok()) {
-        keep_until_replayed(&mut last, later);
-    }
     last.meta = fence.raise((last.generation, &last.lineage), last.meta);
     // An empty backup has nothing to put back. Otherwise a drop for a replay would keep it for that.
     if last.meta.as_ref().is_some_and(|it| it.exists() && it.replay.is_some()) {
@@ -50,11 +64,19 @@ pub fn last_state(
     }
     let (generation, version) = (last.generation.max(fence.generation), last.version);
     let (generation, version) = (generation.next(), version.saturating_add(1));
-    Some(Manifest { generation, version, undo: None, added: Vec::new(), ..last })
+    Some(Manifest { generation, version, ..last })
 }
 
-/// A claim has set the `later` manifest aside for lack of a file, and it may have rows that the log has lost. They stay
-/// until a replay has passed them, as after `tidemark restore`.
+fn parse(paths: &Paths, bytes: &[u8]) -> Option<Manifest> {
+    let mut manifest = paths.parse_manifest(bytes).ok()?;
+    let set_aside = OldFields::decode(verify_checksum(bytes, MANIFEST_SEED).ok()?).ok()?.set_aside;
+    if let Some(later) = set_aside.and_then(|it| paths.parse_manifest(&it.manifest).ok()) {
+        keep_until_replayed(&mut manifest, later);
+    }
+    Some(manifest)
+}
+
+/// The rows of the `later` manifest stay until a replay has passed them, as after `tidemark restore`.
 fn keep_until_replayed(last: &mut Manifest, later: Manifest) {
     let meta = last.meta.get_or_insert_default();
     let kept = last.kept.predecessor.iter().map(|it| it.meta.offset).fold(meta.offset, Ord::max);

@@ -3,6 +3,7 @@
 //! Their manifests name files as today's do, so no row is copied. A slot's first primary *freezes* the manifest that
 //! `last_state` picks, and commits it in a bundle. After a kill the next primary finds one or the other.
 
+mod fence;
 mod last_state;
 
 use std::collections::BTreeSet;
@@ -17,8 +18,9 @@ use tidemark_env::Env;
 use tidemark_protocol::{Format, PartitionId};
 use tidemark_storage::{Error as StorageError, Object, Storage, Swap};
 
+use self::fence::Fence;
 use self::last_state::{last_state, remains};
-use crate::format::{Fence, Manifest, Paths, Stamp, partition_of};
+use crate::format::{Manifest, Paths};
 
 /// Those of the manifests, the spares and the fences.
 const FOLDERS: [&str; 3] = ["manifests", "spares", "fences"];
@@ -33,6 +35,7 @@ impl OldManifests for Migration {
         async {
             let all = Arc::new(Mutex::new(BTreeSet::new()));
             let found = all.clone();
+            let partition_of = |path: &str| path.split_once('/')?.1.parse::<PartitionId>().ok();
             let visit = Arc::new(move |path: &str| found.lock().extend(partition_of(path)));
             try_join_all(FOLDERS.map(|folder| self.storage.walk(folder, visit.clone()))).await?;
             Ok(std::mem::take(&mut *all.lock()))
@@ -86,7 +89,7 @@ impl Migration {
             });
             let new_spare = last.encode_in(Format::V3, id, nonce);
             let raise_spare = self.raise(&spare_path, spare, new_spare, |it| {
-                Stamp::parse(it, id).is_some_and(|it| it.generation >= generation)
+                paths.parse_outline(it).is_ok_and(|it| it.head.generation >= generation)
             });
             try_join(raise_fence, raise_spare).await?;
             return Ok(Some(frozen));

@@ -31,7 +31,7 @@ use parking_lot::Mutex;
 use tidemark_bundle::Bundles;
 use tidemark_env::{Env, Instant, Spawned};
 use tidemark_limits::ByteSemaphore;
-use tidemark_protocol::{Format, Name};
+use tidemark_protocol::Name;
 use tidemark_storage::Storage;
 use tokio::sync::Semaphore;
 
@@ -52,7 +52,6 @@ pub(crate) use self::file_list_budget::{FileListCharge, Need};
 use self::get_scheduler::GetScheduler;
 pub(crate) use self::get_scheduler::Priority;
 use self::hedge_policy::HedgePolicy;
-pub(crate) use self::manifest_limiter::ManifestGets;
 use self::manifest_limiter::ManifestLimiter;
 pub(crate) use self::memory_budget::{Charge, Class, Filled, Grant, MemoryBudget, Purpose};
 pub use self::metrics::JobTotals;
@@ -74,8 +73,8 @@ use crate::constants::{
 pub struct Resources {
     pub env: Env,
     pub storage: Storage,
-    /// If the node commits in bundles. They have its small files too.
-    pub bundles: Option<Bundles>,
+    /// They have its manifests, and its small files.
+    pub bundles: Bundles,
     pub disk: Option<Arc<dyn FileCache>>,
     pub config: Config,
     pub memory: Arc<MemoryBudget>,
@@ -92,8 +91,6 @@ pub struct Resources {
     pub disk_writes: Semaphore,
     pub spills: SpillSpace,
     background_tasks: OnceLock<Vec<Spawned<()>>>,
-    /// Tells the format of the cluster, which may rise at any time. Without it, that is the first.
-    pub format: OnceLock<Box<dyn Fn() -> Format + Send + Sync>>,
     pub gets: GetScheduler,
     pub manifests: ManifestLimiter,
     pub hedges: HedgePolicy,
@@ -113,19 +110,10 @@ pub struct Resources {
 }
 
 impl Resources {
-    /// Whether every node of the cluster can read what needs this format.
-    pub fn has_format(&self, needed: Format) -> bool {
-        self.format.get().map_or_else(Format::default, |format| format()) >= needed
-    }
-
-    /// A node of an earlier format would let spares fall behind their manifests.
-    pub fn keeps_spares(&self) -> bool {
-        self.has_format(Format::V3)
-    }
-
     pub fn new(
         env: Env,
         storage: Storage,
+        bundles: Bundles,
         disk: Option<Arc<dyn FileCache>>,
         config: Config,
         block_cache_purge: BlockCachePurge,
@@ -137,7 +125,7 @@ impl Resources {
         let gets = GetScheduler::new(env.clone(), config.gets_per_s);
         Self {
             storage: storage.with_limiter(),
-            bundles: None,
+            bundles,
             file_lists: FileListBudget::new(config.file_list_bytes, config.file_bytes as u64),
             refused_at: Mutex::default(),
             open_file_bytes: Gauge::default(),
@@ -146,7 +134,6 @@ impl Resources {
             disk_writes: Semaphore::new(DOWNLOAD_WRITES_AT_ONCE),
             spills: SpillSpace::default(),
             background_tasks: OnceLock::new(),
-            format: OnceLock::new(),
             connections: Semaphore::new(
                 (config.memory_bytes / MEMORY_BYTES_PER_GET).max(MIN_CONCURRENT_GETS) as usize,
             ),

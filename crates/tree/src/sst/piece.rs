@@ -44,7 +44,7 @@ impl Sst {
 
     /// `None` if it cannot be a piece.
     pub(super) fn bundles(&self) -> Option<&Bundles> {
-        self.io.resources.bundles.as_ref().filter(|_| self.meta.size_bytes() <= MAX_PIECE_BYTES)
+        Some(&self.io.resources.bundles).filter(|_| self.meta.size_bytes() <= MAX_PIECE_BYTES)
     }
 
     /// False if the caller is to upload it as an object.
@@ -53,8 +53,8 @@ impl Sst {
         let small = self.bundles().filter(|_| bytes.len() <= resources.config.piece_bytes);
         if let Some(piece) = small.and_then(|it| it.stage(&partition.task, bytes)) {
             self.set_piece(piece);
-        } else if let Some(bundles) = &resources.bundles {
-            bundles.allow_objects(partition).await?;
+        } else {
+            resources.bundles.allow_objects(partition).await?;
         }
         Ok(self.is_piece())
     }

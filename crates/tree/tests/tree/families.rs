@@ -46,7 +46,7 @@ async fn pay(writer: &Writer, times_ms: std::ops::Range<u64>) {
 
 async fn start(disk: &Arc<Disk>) -> (World, Node, Writer) {
     let world = World::new(1);
-    let node = world.node(&Config::default(), Some(disk.clone())).with_newest_format();
+    let node = world.node(&Config::default(), Some(disk.clone()));
     let writer = node.claim().await;
     (world, node, writer)
 }
@@ -147,7 +147,7 @@ async fn too_little_memory_for_a_familys_filters_costs_reads_gradually() {
     let (needed_bytes, mut reads) = (roomy.metric("index_filter_bytes") * 4 / 3, Vec::new());
     for percent in [120, 90, 80, 70, 60, 50] {
         let config = Config { memory_bytes: needed_bytes * percent / 100, ..Config::default() };
-        let node = world.node(&config, Some(disk.clone())).with_newest_format();
+        let node = world.node(&config, Some(disk.clone()));
         node.forest.limit_compactions(Some(0));
         let _writer = node.claim().await;
         let mut last = 0;
@@ -187,14 +187,14 @@ async fn compactions_drop_the_rows_of_a_member_that_expires_and_keep_those_besid
 #[tokio::test(start_paused = true)]
 async fn a_prefill_keeps_the_rows_of_busy_cards_and_not_the_profiles_of_all_others() {
     let (world, busy) = (World::new(1), || (0..100 * CARDS).step_by(500));
-    let old = world.node(&Config::default(), None).with_newest_format().claim().await;
+    let old = world.node(&Config::default(), None).claim().await;
     publish(&old, (0..100 * CARDS).map(|card| profile(card, 0)).collect()).await;
     for time in 1..4 {
         publish(&old, busy().flat_map(|card| [event(card, time), profile(card, time)]).collect())
             .await;
     }
     let config = Config { memory_bytes: 16 << 20, gets_per_s: 10, ..Config::default() };
-    let node = world.node(&config, None).with_newest_format();
+    let node = world.node(&config, None);
     let view = &node.claim().await.view().unwrap();
     world.settle().await;
     let read = async |card| {
@@ -222,7 +222,7 @@ async fn a_hot_set_that_catches_up_with_merged_runs_keeps_each_members_rows_apar
             view.get(&member_key(card, PROFILE).into()).await.unwrap().unwrap();
         }
     };
-    let start = || world.node(&Config::default(), None).with_newest_format();
+    let start = || world.node(&Config::default(), None);
     let writer = start().claim().await;
     // Another card has each run's last time, since cached rows of that time may be forgotten.
     let pay = async |time_ms| {

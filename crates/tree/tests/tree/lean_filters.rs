@@ -14,7 +14,7 @@ const GETS: u64 = 4000;
 
 fn node(world: &World, memory_bytes: u64) -> Node {
     let config = Config { memory_bytes, file_bytes: 4 << 20, ..Config::default() };
-    world.node(&config, Some(Disk::new(1 << 30))).with_newest_format()
+    world.node(&config, Some(Disk::new(1 << 30)))
 }
 
 /// Runs of 8, 4, 2 and 1 fifteenths of the even keys.

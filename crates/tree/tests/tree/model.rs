@@ -96,11 +96,6 @@ impl Dice {
         key
     }
 
-    /// Families need the newest, whose filters count rows too.
-    fn with_format(&self, node: Node) -> Node {
-        if self.tagged || self.windowed && self.escaped { node.with_newest_format() } else { node }
-    }
-
     /// That of a family.
     fn prefix(&self) -> Prefix {
         Prefix::from_fields(self.stem.len() as u32 + 2, self.escaped)
@@ -211,7 +206,7 @@ impl History {
         let prefix = Prefix::from_fields(prefix_bytes, escaped);
         let disk = dice.pick(&[None, Some(20 << 10), Some(1 << 30)]).map(Disk::new);
         let world = World::new(seed);
-        let node = dice.with_format(world.node(&config, disk.clone()));
+        let node = world.node(&config, disk.clone());
         let writer = node.tree.claim(&|| true).await.unwrap();
         let standby = world.node(&config, Some(Disk::new(1 << 30)));
         let mut settings = Settings::new(retention_ms, prefix);
@@ -310,7 +305,7 @@ impl History {
         if !restarts {
             self.disk = self.disk.as_ref().map(|_| Disk::new(1 << 30));
         }
-        let node = self.dice.with_format(self.world.node(&self.config, self.disk.clone()));
+        let node = self.world.node(&self.config, self.disk.clone());
         let writer = node.tree.claim(&|| true).await.unwrap();
         let node = std::mem::replace(&mut self.node, node);
         let zombie = std::mem::replace(&mut self.writer, writer);

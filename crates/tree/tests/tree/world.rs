@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use tidemark_bundle::Bundles;
 use tidemark_env::Env;
 use tidemark_protocol::{
-    Direction, Format, Incarnation, KeyRange, PartitionId, Record, Records, RecordsBuilder,
-    Settings, Timestamp,
+    Direction, Incarnation, KeyRange, PartitionId, Record, Records, RecordsBuilder, Settings,
+    Timestamp,
 };
 use tidemark_storage::{Bucket, Cloud, Condition, Error, Listed, Object, Storage, Tag};
 use tidemark_tree::{
@@ -96,12 +96,6 @@ pub struct Node {
 }
 
 impl Node {
-    /// A node alone writes the first format.
-    pub fn with_newest_format(self) -> Self {
-        self.forest.follow_format(|| Format::NEWEST);
-        self
-    }
-
     pub async fn claim(&self) -> Writer {
         self.tree.claim(&|| true).await.unwrap()
     }

@@ -89,7 +89,14 @@ async fn overwrite(round: &mut Round, mutate: fn(&mut Rng, &mut Vec<u8>), check:
     let (env, bucket) = (Env::seeded(round.random.u64(..)), MemoryBucket::default());
     let join = |at: usize| {
         let config = Config { lease: LEASE, slots: 8, ..Config::new(ADDRESSES[at].into()) };
-        Member::join(env.clone(), bucket.storage(&env), config, Arc::new(Busy(env.clone())))
+        let bundles = tidemark_bundle::Bundles::new(env.clone(), &bucket.storage(&env));
+        Member::join(
+            env.clone(),
+            bucket.storage(&env),
+            config,
+            Arc::new(Busy(env.clone())),
+            bundles,
+        )
     };
     let mut members: Vec<_> = (0..ADDRESSES.len()).map(join).collect();
     env.sleep(LEASE).await;

@@ -139,18 +139,6 @@ fn a_node_that_is_drained_for_good_is_not_waited_for() {
 }
 
 #[test]
-fn a_placement_of_format_1_gets_no_zones_and_no_absences() {
-    for is_killed in [true, false] {
-        let mut model = Model::with_disks(6, &["a", "b"], 50);
-        model.placement = model.placement.clone().with_format(Format::V1);
-        model.settle();
-        model.stop(0, is_killed);
-        assert!(model.placement.members.iter().all(|member| member.zone.is_empty()));
-        assert_eq!((model.without_standby(), model.placement.absences.len()), (0, 0));
-    }
-}
-
-#[test]
 fn nodes_that_all_restart_at_once_keep_their_replicas() {
     for revoked_at_once in [14, 5, 1] {
         let mut model = Model::new(14, 5040);

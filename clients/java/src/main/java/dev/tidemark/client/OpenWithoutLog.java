@@ -75,7 +75,7 @@ final class OpenWithoutLog {
     if (present.getFormat() < neededFormat) {
       throw new Failure(
           Failure.Kind.INVALID,
-          "%s needs format %d: upgrade all nodes, then run `tidemark raise-format`"
+          "%s needs format %d: upgrade the nodes, as docs/upgrading.md tells"
               .formatted(isFamily ? "a family" : "a store without a log", neededFormat));
     }
     return send(Request.newBuilder().setOpen(open.setAfterEpoch(present.getEpoch())));

@@ -1,21 +1,17 @@
 //! The high-water mark of a partition's generations and epochs.
 //!
-//! The manifest has them too, but an operator may restore an older one. So they are also kept in an
-//! object of their own, and a claim goes on from whichever is higher.
+//! The manifest has them too, but an operator could copy an older one back. So formats 1 to 3 also keep them in an
+//! object of their own, and the migration goes on from whichever is higher.
 
 use bytes::Bytes;
 use prost::Message;
 use tidemark_protocol::{ChangelogId, Epoch, Generation, Incarnation, LogEpoch, Offset};
 
-use super::checksum::{encode_with_checksum, verify_checksum};
-use super::manifest::Manifest;
-use super::manifest_lineage::{Claim, Lineage};
-use super::partition_meta::{PartitionMeta, Replay};
+use crate::format::{Claim, Lineage, PartitionMeta, Replay, encode_with_checksum, verify_checksum};
 
 const SEED: u32 = u32::from_le_bytes(*b"fenc");
 
-/// Ordered by generation, and then by epoch.
-#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Default)]
 pub struct Fence {
     pub generation: Generation,
     pub epoch: Epoch,
@@ -60,59 +56,8 @@ struct StoredFence {
 }
 
 impl Fence {
-    pub fn new(
-        generation: Generation,
-        lineage: Lineage,
-        meta: Option<&PartitionMeta>,
-        rows_from: Option<(Incarnation, Offset)>,
-    ) -> Self {
-        let PartitionMeta { epoch, log_epoch, owned, changelog, compacted_until, .. } =
-            meta.cloned().unwrap_or_default();
-        let changelog = changelog.bytes().clone();
-        Self {
-            generation,
-            epoch,
-            log_epoch,
-            owned,
-            changelog,
-            compacted_until,
-            rows_from,
-            lineage,
-            version: 0,
-        }
-    }
-
     pub fn with_generation(self, generation: Generation) -> Self {
         Self { generation, ..self }
-    }
-
-    /// Whether storage has had a manifest that is no ancestor of `found`. Then `found` was restored, or has
-    /// been written over one that was.
-    pub fn shows_restore(&self, found: &Manifest) -> bool {
-        self.generation > found.generation
-            || !found.lineage.contains(found.version, &self.lineage, self.version)
-    }
-
-    /// Whether `own` is to replace it. One in which a claim has reserved the generation of `own` still has the
-    /// lineage of another history, and lineages are in no meaningful order. Nor are changelogs, which an import
-    /// changes without a new epoch.
-    pub fn is_behind(&self, own: &Self) -> bool {
-        let is_level = (self.generation, self.epoch) == (own.generation, own.epoch);
-        let is_same_log =
-            self.changelog == own.changelog && self.compacted_until == own.compacted_until;
-        self < own || is_level && (self.lineage != own.lineage || !is_same_log)
-    }
-
-    /// What to store for `own` in place of this fence. A higher epoch stays if it is of another history,
-    /// which a restore has begun. That of an earlier primary of the same one never reached the manifest.
-    pub fn replaced_by(&self, own: Self) -> Self {
-        if own.lineage == self.lineage {
-            return Self { version: self.version.max(own.version), ..own };
-        }
-        if self.epoch <= own.epoch || own.lineage.descends_from(&self.lineage) {
-            return own;
-        }
-        Self { generation: own.generation, ..self.clone() }
     }
 
     /// `meta`, from a manifest of `generation` and `lineage`, with its epochs raised past all that this fence has
