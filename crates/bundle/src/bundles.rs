@@ -204,10 +204,15 @@ impl Bundles {
     }
 
     /// Keeps a small file of `task` in the next bundle, unless that has enough of them. It lasts as long as the handle,
-    /// or as a commit names it.
-    pub fn stage(&self, task: &TaskId, bytes: &[u8]) -> Option<Arc<Piece>> {
+    /// or as a commit names it. The `charge` for its memory is dropped once that bundle is confirmed.
+    pub fn stage(
+        &self,
+        task: &TaskId,
+        bytes: &[u8],
+        charge: impl Send + Sync + 'static,
+    ) -> Option<Arc<Piece>> {
         let writer = self.writer().ok()?;
-        let piece = writer.ledger.lock().stage(task, bytes, self.0.env.now())?;
+        let piece = writer.ledger.lock().stage(task, bytes, Box::new(charge), self.0.env.now())?;
         writer.wanted.notify_one();
         Some(piece)
     }

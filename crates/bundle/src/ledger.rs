@@ -75,10 +75,14 @@ struct Record {
 #[derive(Default)]
 struct Staged {
     pieces: Vec<Weak<Piece>>,
+    charges: Vec<Charge>,
     since: Option<Instant>,
     bytes: u64,
     bytes_of_jobs: BTreeMap<Name, u64>,
 }
+
+/// What the caller has taken of its memory budget.
+type Charge = Box<dyn Send + Sync>;
 
 /// A claim of a partition.
 pub(crate) struct Ticket {
@@ -93,6 +97,7 @@ pub(crate) struct Upload {
     pub index: Index,
     pub pieces: Vec<Arc<Piece>>,
     pub piece_bytes: Vec<Bytes>,
+    _charges: Vec<Charge>,
     began: Instant,
 }
 
@@ -316,7 +321,13 @@ impl Ledger {
     }
 
     /// Puts a file into the next bundle, unless that has enough of them, or of its job's.
-    pub fn stage(&mut self, task: &TaskId, bytes: &[u8], now: Instant) -> Option<Arc<Piece>> {
+    pub fn stage(
+        &mut self,
+        task: &TaskId,
+        bytes: &[u8],
+        charge: Charge,
+        now: Instant,
+    ) -> Option<Arc<Piece>> {
         let (staged, size_bytes) = (&mut self.staged, bytes.len() as u64);
         let of_job = staged.bytes_of_jobs.entry(task.job.clone()).or_default();
         let fits = staged.bytes + size_bytes <= STAGED_BYTES
@@ -330,6 +341,7 @@ impl Ledger {
         *of_job += size_bytes;
         staged.bytes += size_bytes;
         staged.since.get_or_insert(now);
+        staged.charges.push(charge);
         staged.pieces.push(Arc::downgrade(&piece));
         Some(piece)
     }
@@ -429,7 +441,7 @@ impl Ledger {
             terms: self.slots.iter().map(|(&slot, held)| (slot, held.term)).collect(),
             entries,
         };
-        let staged = std::mem::take(&mut self.staged).pieces;
+        let Staged { pieces: staged, charges, .. } = std::mem::take(&mut self.staged);
         let (pieces, mut offset) = (Vec::from_iter(staged.iter().filter_map(Weak::upgrade)), 0);
         let lay_out = |piece: &Arc<Piece>| {
             let mut at = piece.lock();
@@ -438,7 +450,8 @@ impl Ledger {
             offset += bytes.len();
             bytes
         };
-        Upload { id, index, piece_bytes: pieces.iter().map(lay_out).collect(), pieces, began: now }
+        let piece_bytes = pieces.iter().map(lay_out).collect();
+        Upload { id, index, piece_bytes, pieces, _charges: charges, began: now }
     }
 
     /// `WholeBase`: those of the slots that it has released too.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use tidemark_env::Instant;
 use tidemark_storage::{Object, Swap, Tag};
 
 use crate::cluster_state::Shared;
@@ -26,6 +27,8 @@ pub(crate) struct Planner<'a> {
     detector: FailureDetector,
     history: History,
     senior: Senior,
+    /// When it first tried to found the cluster that is to come.
+    founding_since: Option<Instant>,
 }
 
 /// What a member that does not watch has seen of the most senior member's lease.
@@ -44,6 +47,7 @@ impl<'a> Planner<'a> {
             detector: FailureDetector::new(shared.config.lease),
             history: History::default(),
             senior: Senior::default(),
+            founding_since: None,
         }
     }
 
@@ -101,8 +105,13 @@ impl<'a> Planner<'a> {
         }
         let duty = self.detector.duty(me, &placement);
         let founder = if is_own { None } else { self.detector.founder(&placement) };
+        self.founding_since.take_if(|_| is_own);
         let has_waited = {
             let mut state = state.write();
+            // The founder waits for a lease that names it.
+            if founder.is_some() && founder != state.founder {
+                self.shared.renew_now.notify_one();
+            }
             (state.planning, state.founder) = (duty == Duty::Planner, founder);
             state.longest_lease = state.longest_lease.max(self.detector.longest_lease());
             state.joining_since.is_some_and(|since| began - since > 3 * config.lease)
@@ -210,7 +219,11 @@ impl<'a> Planner<'a> {
         let next = plan(present, &reports, config.slots, &mut self.history, env.now());
         let next = match is_own {
             true => self.shared.succeed(present, next, &reports).await?,
-            false => self.shared.found(present, next?, &reports).await?,
+            false => {
+                let (next, since) = (next?, *self.founding_since.get_or_insert(env.now()));
+                let is_patient = env.now() - since < config.lease / 2;
+                self.shared.found(present, next, &reports, is_patient).await?
+            }
         };
         // A node's bucket never changes, so the id that it has had is still this bucket's alone.
         let cluster = state.read().cluster.filter(|&id| id != 0);

@@ -62,12 +62,14 @@ impl Shared {
     }
 
     /// What is `planned` to found a cluster in place of `present`, with all that the bucket has. `None` if that cannot
-    /// be read yet.
+    /// be read yet, or if it `is_patient` and another node is starting. That one would be sealed, and may be founding
+    /// a cluster too.
     pub async fn found(
         &self,
         present: &Placement,
         planned: Placement,
         reports: &Reports<'_>,
+        is_patient: bool,
     ) -> Option<Placement> {
         let (env, lease) = (&self.env, self.config.lease);
         let (next, storage) = (&planned, &self.storage.with_limiter());
@@ -80,12 +82,20 @@ impl Shared {
             head_of(env, storage, author).await.map(|head| Some((author, head)))
         };
         let floors = floors(present, reports.iter().map(|(&id, report)| (id, report.lease)));
-        let heads = async {
-            let mut authors = authors(storage).await?;
-            authors.extend(floors.keys());
-            try_join_all(authors.into_iter().map(seal_and_read)).await
+        let report = |error: &_| tracing::error!(%error, "cannot found the cluster");
+        let mut authors = authors(storage).await.inspect_err(report).ok()?;
+        let is_starting = |&author: &Author| {
+            let id = MemberId::from(author);
+            (present.admits_from..=present.version).contains(&id.born)
+                && present.index_of(id).or(next.index_of(id)).is_none()
+                && reports.get(&id).is_none_or(|report| !report.lease.revoked)
         };
-        let heads = heads.await.inspect_err(
+        if is_patient && authors.iter().any(is_starting) {
+            return None;
+        }
+        authors.extend(floors.keys());
+        let heads = try_join_all(authors.into_iter().map(seal_and_read)).await;
+        let heads = heads.inspect_err(
             |error| tracing::error!(%error, "cannot found the cluster{}", error.advice()),
         );
         let heads = BTreeMap::from_iter(heads.ok()?.into_iter().flatten());

@@ -52,8 +52,12 @@ impl World {
     }
 
     fn start(&self, slots: u32) -> (Member, Bundles) {
+        self.start_at("node:7070".into(), slots)
+    }
+
+    fn start_at(&self, address: String, slots: u32) -> (Member, Bundles) {
         let bundles = Bundles::new(self.env.clone(), &self.storage());
-        let config = Config { slots, ..Config::new("node:7070".into()) };
+        let config = Config { slots, ..Config::new(address) };
         (
             Member::join(self.env.clone(), self.storage(), config, Arc::new(Idle), bundles.clone()),
             bundles,
@@ -175,5 +179,19 @@ async fn an_old_copy_of_the_placement_and_the_leases_asks_for_no_bundle_that_was
         old.retain(|path, _| path.starts_with("cluster/") || has_late_put && is_late(path));
         world.store.lock().objects.extend(old);
         assert_eq!(world.run_writer(&[]).await, Ok(Some("last".into())));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_start_together_seal_none_of_each_other() {
+    for (count, seed) in [2, 3, 6].into_iter().flat_map(|it| (0..10).map(move |seed| (it, seed))) {
+        let (world, mut members) = (World { env: Env::seeded(seed), ..World::new() }, Vec::new());
+        for node in 0..count {
+            members.push(world.start_at(format!("node{node}:7070"), 8).0);
+            world.env.sleep(Duration::from_millis(world.env.random() % 20)).await;
+        }
+        let joined = futures::future::join_all(members.iter().map(Member::joined));
+        world.env.timeout(Duration::from_secs(3), joined).await.unwrap();
+        assert_eq!(world.storage().list(SEALS).await.unwrap().len(), 0, "{count}, seed {seed}");
     }
 }

@@ -188,8 +188,7 @@ async fn a_node_on_a_copy_serves_nobody_who_looks_for_a_member_at_its_address() 
 
 /// The first cluster's primary is at the address of a node that has no slot in the second.
 #[tokio::test(start_paused = true)]
-async fn a_task_goes_on_in_a_recreated_cluster_whether_its_version_is_lower_equal_or_higher() {
-    let mut orders = BTreeSet::new();
+async fn a_task_goes_on_in_a_recreated_cluster_whose_versions_are_higher() {
     for second in [&["c"][..], &["c", "a"], &["c", "a", "b"], &["c", "a", "b", "d"]] {
         let world = World::new();
         let storage = world.bucket();
@@ -200,11 +199,10 @@ async fn a_task_goes_on_in_a_recreated_cluster_whether_its_version_is_lower_equa
         let version = worker.locate(&partition().task).await.unwrap().version;
         world.delete_cluster(&storage, &[]).await;
         world.start_in_turn(second, &storage).await;
-        orders.insert(world.status("c").placement_version.cmp(&version));
+        assert!(world.status("c").placement_version > version);
         world.overfill(&mut task).await.unwrap();
         assert!(task.get(Store(0), &[0, 0, 1]).await.unwrap().is_some());
     }
-    assert_eq!(orders.len(), 3);
 }
 
 /// The forgotten node is in no placement, and still names itself as the primary.

@@ -64,12 +64,12 @@ async fn an_idle_partition_makes_no_request_and_takes_under_64_kb() {
             meter.take_requests().contains_key("bundles") && network.messages.swap(0, Relaxed) > 0
         );
         env.sleep(QUIET_AFTER).await;
-        // Each node looks for its seal, and lists its bundles for the scrub.
+        // Each node looks for its seal, and lists its bundles for the scrub and for late PUTs.
         let mut requests = meter.take_requests();
         requests.remove("cluster");
         let counts = requests.iter().map(|(folder, it)| (folder.as_str(), it.gets + it.puts));
         for (folder, count) in counts {
-            let each = [("seals", 22), ("bundles", 1), ("twins", 1)].into_iter();
+            let each = [("seals", 22), ("bundles", 2), ("twins", 2)].into_iter();
             let most = each.filter(|it| it.0 == folder).map(|it| it.1).sum::<u64>();
             assert!(count <= most * NODES.len() as u64, "{count} requests for {folder}");
         }

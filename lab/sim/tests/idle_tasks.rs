@@ -35,7 +35,7 @@ async fn an_idle_task_costs_no_request_when_its_slot_moves_and_follows_once_it_i
     let env = Env::seeded(1);
     let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())));
     let (storage, meter) = storage.metered(tidemark_tree::job_of, tidemark_bundle::FOLDERS);
-    let network = PerfectNetwork::new(&env, SLOTS);
+    let network = PerfectNetwork::without_pieces(&env, SLOTS);
     for address in &NODES[..2] {
         network.start(address, &storage).await;
     }

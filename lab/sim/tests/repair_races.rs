@@ -313,9 +313,7 @@ impl World {
     }
 
     async fn on(env: Env, bucket: Arc<dyn Bucket>) -> Self {
-        let mut network = PerfectNetwork::new(&env, 1);
-        // So that a test can list and remove each file, and put a manifest back without its bundle.
-        Arc::get_mut(&mut network).unwrap().config.tree.piece_bytes = 0;
+        let network = PerfectNetwork::without_pieces(&env, 1);
         let storage = Storage::new(env.clone(), bucket);
         network.start(NODE, &storage).await;
         let client = Client::on(env.clone(), network.clone(), Config::new([NODE]));

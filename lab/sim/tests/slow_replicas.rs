@@ -34,7 +34,7 @@ impl Bucket for SlowFiles {
     }
 
     async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
-        self.env.sleep(self.delay).await;
+        self.env.sleep(self.delay * path.starts_with("files/").into()).await;
         self.cloud.get_range(path, range).await
     }
 
@@ -70,7 +70,7 @@ async fn work(env: &Env, task: &mut Task, rounds: u8) {
 async fn no_read_finds_the_new_primary_below_its_floor() {
     let env = Env::seeded(1);
     let cloud = Arc::new(Cloud::in_memory(env.clone()));
-    let network = PerfectNetwork::new(&env, SLOTS);
+    let network = PerfectNetwork::without_pieces(&env, SLOTS);
     for address in &NODES[..2] {
         network.start(address, &Storage::new(env.clone(), cloud.clone())).await;
     }
@@ -98,7 +98,7 @@ async fn join_during(
 ) -> BTreeMap<String, u64> {
     let env = &Env::seeded(1);
     let cloud = Arc::new(Cloud::in_memory(env.clone()));
-    let mut network = PerfectNetwork::new(env, SLOTS);
+    let mut network = PerfectNetwork::without_pieces(env, SLOTS);
     Arc::get_mut(&mut network).unwrap().config.flush_age = Duration::from_secs(1);
     for address in &NODES[..2] {
         network.start(address, &Storage::new(env.clone(), cloud.clone())).await;
@@ -182,7 +182,7 @@ async fn a_handover_waits_no_longer_for_a_slow_move_target_than_a_claim_waits_fo
 async fn a_standbys_late_answer_from_before_a_drop_does_not_become_the_floor() {
     let env = &Env::seeded(1);
     let (cloud, network) =
-        (Arc::new(Cloud::in_memory(env.clone())), PerfectNetwork::new(env, SLOTS));
+        (Arc::new(Cloud::in_memory(env.clone())), PerfectNetwork::without_pieces(env, SLOTS));
     let slow = SlowFiles { env: env.clone(), delay: Duration::from_millis(800), cloud };
     let slow = Storage::new(env.clone(), Arc::new(slow));
     for address in &NODES[..2] {
@@ -211,7 +211,7 @@ async fn a_standbys_late_answer_from_before_a_drop_does_not_become_the_floor() {
 async fn a_standbys_late_answer_from_before_a_drop_stops_no_owner_that_is_in_no_hurry() {
     let env = &Env::seeded(1);
     let (cloud, mut network) =
-        (Arc::new(Cloud::in_memory(env.clone())), PerfectNetwork::new(env, SLOTS));
+        (Arc::new(Cloud::in_memory(env.clone())), PerfectNetwork::without_pieces(env, SLOTS));
     Arc::get_mut(&mut network).unwrap().config.flush_age = Duration::from_millis(50);
     let slow = SlowFiles { env: env.clone(), delay: Duration::from_millis(800), cloud };
     let slow = Storage::new(env.clone(), Arc::new(slow));
@@ -240,7 +240,7 @@ async fn a_standbys_late_answer_from_before_a_drop_stops_no_owner_that_is_in_no_
 async fn a_task_goes_on_with_its_warm_reads_while_a_cold_one_waits_for_storage() {
     let (env, delay) = (Env::seeded(1), Duration::from_millis(800));
     let cloud = Arc::new(Cloud::in_memory(env.clone()));
-    let mut network = PerfectNetwork::new(&env, 1);
+    let mut network = PerfectNetwork::without_pieces(&env, 1);
     // The rows are many times its memory.
     Arc::get_mut(&mut network).unwrap().config.tree.memory_bytes = 4 << 20;
     let slow = Arc::new(SlowFiles { env: env.clone(), delay, cloud });
@@ -281,7 +281,7 @@ async fn a_node_that_joins_has_warmed_up_only_once_its_standbys_have() {
         let env = Env::seeded(1);
         let cloud = Arc::new(Cloud::in_memory(env.clone()));
         // With one slot there is nothing to move, and the second node is named its standby at once.
-        let network = PerfectNetwork::new(&env, 1);
+        let network = PerfectNetwork::without_pieces(&env, 1);
         network.start(NODES[0], &Storage::new(env.clone(), cloud.clone())).await;
         let client = Client::on(env.clone(), network.clone(), Config::new([NODES[0]]));
         let _task = busy_once(&client, "job", 0).await;
@@ -299,7 +299,7 @@ async fn a_node_that_joins_has_warmed_up_only_once_its_standbys_have() {
 async fn a_standby_that_restarts_within_its_lease_is_warmed_without_waiting_for_a_flush() {
     let env = &Env::seeded(1);
     let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())));
-    let network = PerfectNetwork::new(env, SLOTS);
+    let network = PerfectNetwork::without_pieces(env, SLOTS);
     for address in &NODES[..2] {
         network.start(address, &storage).await;
     }
@@ -321,7 +321,7 @@ async fn a_standby_that_restarts_within_its_lease_is_warmed_without_waiting_for_
 async fn large_rows_are_read_although_each_get_outlasts_the_first_attempt() {
     let (env, delay) = (Env::seeded(1), Duration::from_secs(6));
     let cloud = Arc::new(Cloud::in_memory(env.clone()));
-    let network = PerfectNetwork::new(&env, 1);
+    let network = PerfectNetwork::without_pieces(&env, 1);
     network.start(NODES[0], &Storage::new(env.clone(), cloud.clone())).await;
     let timeout = Duration::from_secs(600);
     let config = Config { cache_bytes: 0, timeout, ..Config::new([NODES[0]]) };

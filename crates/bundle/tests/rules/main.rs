@@ -162,9 +162,9 @@ async fn a_put_that_hangs_delays_a_commit_by_under_a_second() {
 async fn a_job_that_floods_a_bundle_leaves_room_for_others() {
     let (world, file) = (World::new(), [0; 100_000]);
     let (member, flood) = (world.first_primary().await.0, TaskId::new("flood", 0).unwrap());
-    let staged = Vec::from_iter((0..1000).map_while(|_| member.stage(&flood, &file)));
+    let staged = Vec::from_iter((0..1000).map_while(|_| member.stage(&flood, &file, ())));
     assert!((10..100).contains(&staged.len()), "{}", staged.len());
-    assert!(member.stage(&partition(0).task, &file).is_some());
+    assert!(member.stage(&partition(0).task, &file, ()).is_some());
 }
 
 #[tokio::test(start_paused = true)]

@@ -60,7 +60,8 @@ pub async fn claimed(member: &Bundles) -> Result<Option<Bytes>, Error> {
 
 /// The `manifest` is also the bytes of its one piece.
 pub async fn commit(member: &Bundles, claim: &Claim, manifest: &str) -> Result<(), Error> {
-    let piece = member.stage(&partition(0).task, manifest.as_bytes()).ok_or(Error::Superseded)?;
+    let piece =
+        member.stage(&partition(0).task, manifest.as_bytes(), ()).ok_or(Error::Superseded)?;
     let file = (1, manifest.bytes().map(u64::from).sum());
     claim
         .commit(manifest.to_owned().into(), [file].into(), [(file, piece)].into())?

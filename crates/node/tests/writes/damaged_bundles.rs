@@ -1,5 +1,7 @@
 //! Bundles that have one copy corrupt or missing, or both.
 
+use std::cell::Cell;
+
 use tidemark_bundle::{Assessment, BundleId, assess};
 use tidemark_cluster::stored_roster;
 use tidemark_node::Config;
@@ -66,6 +68,45 @@ async fn a_job_without_a_log_goes_on_from_its_snapshot_though_a_copy_of_each_bun
         let rig = rig.crash().await;
         assert_eq!(rig.stored_ids().await, [2]);
         assert_eq!(rig.open_at(Start::Snapshot(2), 0).await.unwrap().keys().await.unwrap(), "ab");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_that_is_copied_as_documented_while_its_node_writes_has_all_earlier_rows() {
+    const KEYS: &str = "abcdefghijklmnopqrstuvwxyz";
+    for rig in [Rig::with_pieces().await, Rig::new().await] {
+        let ((env, copy), saved) = (empty_storage(), Cell::new(0));
+        rig.open(1, 0).await;
+        let write = async {
+            for key in KEYS.split_inclusive(|_| true) {
+                rig.save(key).await;
+                saved.set(saved.get() + 1);
+                rig.sleep(4).await;
+            }
+        };
+        let sync = async |folder, pause| {
+            let paths = rig.storage.list(folder).await.unwrap().into_iter().map(|it| it.path);
+            let paths = Vec::from_iter(paths);
+            rig.sleep(pause).await;
+            for path in paths.iter().filter(|it| !it.starts_with("cluster/")) {
+                if let Ok(object) = rig.storage.get(path).await
+                    && !path.starts_with("twins/")
+                {
+                    copy.put(path, object.bytes).await.unwrap();
+                }
+            }
+        };
+        let copy_all = async {
+            rig.sleep(20).await;
+            sync("", 50).await;
+            let before = saved.get();
+            sync("bundles", 5).await;
+            sync("files", 4).await;
+            before
+        };
+        let before = tokio::join!(write, copy_all).1;
+        let keys = Rig::start(env, copy).await.keys_at(0).await.unwrap();
+        assert!(KEYS.starts_with(&keys) && (before..KEYS.len()).contains(&keys.len()), "{keys}");
     }
 }
 

@@ -51,7 +51,12 @@ impl Sst {
     pub(super) async fn stage_as_piece(&self, bytes: &[u8]) -> Result<bool, Error> {
         let (resources, partition) = (&self.io.resources, &self.io.paths.partition);
         let small = self.bundles().filter(|_| bytes.len() <= resources.config.piece_bytes);
-        if let Some(piece) = small.and_then(|it| it.stage(&partition.task, bytes)) {
+        let stage = |bundles: &Bundles| {
+            // The piece is one copy, and its bundle another.
+            let charge = resources.memory.try_charge_buffers(2 * bytes.len() as u64)?;
+            bundles.stage(&partition.task, bytes, charge)
+        };
+        if let Some(piece) = small.and_then(stage) {
             self.set_piece(piece);
         } else {
             resources.bundles.allow_objects(partition).await?;

@@ -87,7 +87,8 @@ async fn misses_through_compactions(disk_bytes: u64) -> (Vec<u64>, [u64; 2]) {
         let mut updates = writer.manifest_update();
         loop {
             follow_with_heat(&standby.tree, &writer, &mut reporter).await;
-            updates.changed().await.unwrap();
+            // As a node does.
+            tokio::select! { biased; _ = updates.changed() => {}, () = reporter.changed() => {} }
         }
     };
     let rewrite = async {

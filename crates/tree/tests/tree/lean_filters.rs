@@ -42,14 +42,11 @@ fn odd_key(number: u64) -> Bytes {
 }
 
 #[tokio::test(start_paused = true)]
-async fn filters_take_a_third_less_memory_once_every_node_can_read_them() {
-    let older = World::new(1).node(&Config::default(), Some(Disk::new(1 << 30)));
-    let _writer = write_runs(&older).await;
-
+async fn indexes_and_filters_take_under_three_and_a_half_bytes_for_each_row() {
     let node = node(&World::new(1), 1 << 30);
     let view = write_runs(&node).await.view().unwrap();
-    let [lean_bytes, older_bytes] = [&node, &older].map(|it| it.metric("index_filter_bytes"));
-    assert!(lean_bytes < older_bytes * 7 / 10, "{lean_bytes} of {older_bytes}");
+    let lean_bytes = node.metric("index_filter_bytes");
+    assert!(lean_bytes < ROWS * 7 / 2, "{lean_bytes}");
     assert!(blocks_in_vain(&node, &view, odd_key).await < GETS / 100);
     view.verify().await.unwrap();
 }

@@ -417,18 +417,21 @@ async fn that_a_log_was_compacted_outlasts_a_drop_and_a_corrupt_manifest() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_backup_knows_of_log_compaction_that_was_turned_on_and_off_after_it() {
-    let world = World::new().await;
+async fn a_restored_store_knows_of_log_compaction_that_was_turned_on_and_off_after_its_snapshot() {
+    let (world, id) = (World::new().await, tidemark_protocol::SnapshotId::new(1).unwrap());
     let log = SilentLog::new(&world);
     world.log.state.lock().keeps_deletes = true;
     crash(&world, &log, Duration::ZERO).await;
-    let backup = world.manifest().await;
+    let delete = world.log.state.lock().records.pop();
+    log.open(&world).await.unwrap().snapshot(0, id).await.unwrap();
+    world.log.state.lock().records.extend(delete);
     for keeps_deletes in [false, true] {
         world.log.state.lock().keeps_deletes = keeps_deletes;
         log.open(&world).await.unwrap().flush().await.unwrap();
     }
     log.forget(&[0, 2]);
-    world.put_back(backup).await;
+    world.client.restore(&world.partition, id).await.unwrap();
+    world.network.start(NODE, &world.storage).await;
     assert_right(&mut log.open(&world).await.unwrap()).await;
 }
 
