@@ -39,7 +39,7 @@ scripts/mutants lab/mutants/regressions/late-answer-becomes-floor.patch
 | 187, 436 | [That check also stopped a replay from empty that had read nothing yet.](../lab/mutants/regressions/empty-replay-is-stopped.patch) | Read again. | `an_overtaken_replay_from_empty_goes_on_only_if_it_has_read_nothing_and_can_start_again` |
 | with that check | [A rebuild went by the log's extent from before its drop.](../lab/mutants/regressions/rebuild-uses-old-extent.patch) | Ask again after the drop. | `a_rebuild_goes_by_the_log_as_it_is_after_the_drop` |
 | with that check | [A rebuild whose replay was trimmed away behind an owner said "corrupt".](../lab/mutants/regressions/overtaken-rebuild-says-corrupt.patch) | Look at the epoch, and say "fenced". | `a_rebuild_whose_replay_is_trimmed_away_behind_an_owner_is_fenced` |
-| 8991 | [The simulation removed a partition's last object, which no store could notice.](../lab/mutants/regressions/simulation-removes-last-object.patch) | Faults leave one. | `corruption_never_removes_the_last_object_of_a_partition` |
+| 8991 | The simulation removed a partition's last object, which no store could notice. | Faults leave one. | Its subject went with the manifests of single partitions. |
 | 9120 | [The simulation wanted a dropped store at the log's end, though its owner had only made empty commits.](../lab/mutants/regressions/simulation-expects-dropped-store.patch) | Wait until it is written again. | `owners_are_not_sent_to_rest_while_a_dropped_partition_has_only_empty_commits` |
 | 1 seed of 200 | Storage's gate woke its waiters at random, so a seed did not replay. | Wake them in order. **Later** [the limiter](storage-limiter.md) replaced the gate. It wakes nobody, so the patch went too. | `lanes_take_turns_and_each_goes_on_in_the_order_in_which_its_attempts_came` |
 
@@ -80,7 +80,7 @@ scripts/mutants lab/mutants/regressions/late-answer-becomes-floor.patch
 | found by | bug | fix | test |
 | --- | --- | --- | --- |
 | the default flush age | [The planner kept moving tasks between healthy nodes under even load.](../lab/mutants/regressions/planner-chases-swings.patch) | A move must have been worth making for two minutes. | `equal_tasks_never_move_though_their_reads_swing_with_each_flush` |
-| seed 1020012196 | [After a restore by hand, a late write was called durable.](../lab/mutants/regressions/late-write-is-reported-durable.patch) | Its offset is held back until a claim. | `a_late_write_is_reported_durable_only_once_a_claim_has_copied_its_files` |
+| seed 1020012196 | After a restore by hand, a late write was called durable. | Its offset is held back until a claim. | Its subject went with the manifests of single partitions. |
 
 ## Found by a review
 

@@ -18,7 +18,8 @@ const WELL: &str = "Nothing is wrong.";
 
 #[tokio::test]
 async fn a_sound_cluster_shows_each_jobs_offsets_hits_standbys_and_cost() {
-    let world = World::start(2, "").await;
+    // Bundles are shared, so a job's own cost is that of its objects.
+    let world = World::start(2, "--piece-size 0").await;
     let client = Client::new(Config { cache_bytes: 0, ..world.config() });
     let mut task = world.open(&client, JOB, 0, &["cards"]).await;
     let _idle = world.open(&client, "idle", 0, &["a", "b"]).await;

@@ -77,7 +77,7 @@ async fn misses_fetch_only_their_chunks_and_those_serve_after_a_restart() {
     assert_eq!(read_hot_rows(&second, 0).await, 0);
 }
 
-/// The misses after each of eight flushes, and then those of the primary and its standby after the last compaction.
+/// The misses after each of at least eight flushes, and then those of the primary and its standby after a compaction.
 async fn misses_through_compactions(disk_bytes: u64) -> (Vec<u64>, [u64; 2]) {
     let (world, mut after_flushes) = (World::new(1), Vec::new());
     let (primary, writer) = warm_primary(&world, &Disk::new(disk_bytes)).await;
@@ -87,17 +87,21 @@ async fn misses_through_compactions(disk_bytes: u64) -> (Vec<u64>, [u64; 2]) {
         let mut updates = writer.manifest_update();
         loop {
             follow_with_heat(&standby.tree, &writer, &mut reporter).await;
-            // As a node does.
-            tokio::select! { biased; _ = updates.changed() => {}, () = reporter.changed() => {} }
+            updates.changed().await.unwrap();
         }
     };
     let rewrite = async {
-        for first in 0..8 {
-            put(&writer, (first..ROWS).step_by(8)).await.unwrap();
+        let file_count = || writer.view().unwrap().files().count();
+        for flush in 0.. {
+            let before = file_count();
+            put(&writer, (flush % 8..ROWS).step_by(8)).await.unwrap();
             world.env.sleep(Duration::from_secs(1)).await;
             // They are in the new files now.
             for round in [1, 2, 3] {
                 after_flushes.push(read_hot_rows(&primary, round).await);
+            }
+            if flush >= 7 && file_count() < before {
+                break;
             }
         }
         world.settle().await;
@@ -109,7 +113,8 @@ async fn misses_through_compactions(disk_bytes: u64) -> (Vec<u64>, [u64; 2]) {
 
 #[tokio::test(start_paused = true)]
 async fn hot_rows_stay_on_the_disks_of_the_primary_and_its_standby_through_compactions() {
-    assert_eq!(misses_through_compactions(2 * DISK_BYTES).await, (vec![0; 24], [0, 0]));
+    let large = misses_through_compactions(2 * DISK_BYTES).await;
+    assert_eq!(large, (vec![0; large.0.len()], [0, 0]));
     // Each young run has a hot chunk for each hot range. Until the compaction, those do not fit here.
     let small = misses_through_compactions(DISK_BYTES).await;
     assert_eq!(small.1, [0, 0], "{small:?}");

@@ -326,8 +326,15 @@ async fn the_files_of_claims_do_not_queue_behind_the_fills_of_new_standbys() {
     let fill = join_all(fills.iter().map(|(tree, writer)| tree.follow(update(writer))));
     let claims = async {
         world.env.sleep(Duration::from_millis(500)).await;
-        seconds(world, join_all(trees.iter().map(|tree| tree.claim(&|| true)))).await
+        // A claim asks once it has its files, and then commits.
+        let (began, last_asked) = (world.env.now(), parking_lot::Mutex::new(None));
+        let may_claim = || {
+            *last_asked.lock() = Some(world.env.now());
+            true
+        };
+        join_all(trees.iter().map(|tree| tree.claim(&may_claim))).await;
+        (last_asked.into_inner().unwrap() - began).as_secs_f64()
     };
     let took_s = tokio::join!(claims, fill).0;
-    assert!(trees.iter().all(|tree| tree.lacking_bytes() == 0) && took_s < 0.45, "{took_s} s");
+    assert!(trees.iter().all(|tree| tree.lacking_bytes() == 0) && took_s < 0.43, "{took_s} s");
 }
