@@ -194,7 +194,8 @@ either what was chosen or a target that was missed.
 | [lost-placement](lost-placement.md) | How is a lost placement replaced, without two primaries? | By a command that revokes every lease, while the nodes run. |
 | [format-version](format-version.md) | How does the stored format change, without an older node ever reading it? | An operator raises the placement's first byte, and a marker outlasts the placement. |
 | [cluster-id](cluster-id.md) | How is a cluster told from one on a copy of its bucket, and from its successor? | By an id that a new founder draws. Clients take a new one only from a seed. |
-| [bundles](bundles.md) | How can requests and recoveries follow nodes, and not partitions? | A node commits immutable, numbered bundles, and then looks for its seal. New clusters can turn it on. 40,960 partitions then cost $461 a month in requests, and not $37,000. |
+| [bundles](bundles.md) | How can requests and recoveries follow nodes, and not partitions? | A node commits immutable, numbered bundles, and then looks for its seal. 40,960 partitions then cost $461 a month in requests, and not $37,000. |
+| [damaged-bundles](damaged-bundles.md) | What happens when a bundle loses one copy, or both? | A scrub treats it as a wasteful one. With no copy left, an operator gives up only the partitions that it may have changed. |
 | [standing-watches](standing-watches.md) | What do many quiet partitions cost a node? | Watches stand for 30 s with one lookout for each node, and samples follow work. That is 19% less CPU, and flushes are most of the rest. |
 | [claim-turns](claim-turns.md) | Why did a node open only 308 of 10,240 partitions? | All claims began at once, and timed out half done. They now take turns. |
 | [storage-limiter](storage-limiter.md) | What keeps leases alive on a bucket that throttles? | Other requests follow the rate of its answers. That replaces the circuit breaker. |

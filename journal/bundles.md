@@ -1,8 +1,7 @@
 # Bundles: a node commits all its partitions together
 
 **Decision.** A node writes the manifests that have changed, and its small runs, as one immutable, numbered object: a *bundle*.
-Its highest bundle is its head, and a *seal* fences it. **It is built, with pieces and deletion, for new clusters that are founded with `--bundles`.**
-The migration is not, so it is off by default. [The manual](../docs/internals/bundles.md) describes it as it is. This entry has the design as it was modelled, then [what was built](#what-was-built), and what is left.
+Its highest bundle is its head, and a *seal* fences it. **It is the only way to commit.** [Older buckets are migrated](migration.md), and [damaged bundles are replaced](damaged-bundles.md). [The manual](../docs/internals/bundles.md) describes it as it is. This entry has the design as it was modelled, then [what was built](#what-was-built), and what is left.
 
 ## The problem
 

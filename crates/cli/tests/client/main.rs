@@ -29,9 +29,14 @@ struct World {
 
 impl World {
     async fn start(node_count: usize, node_args: &str) -> Self {
+        Self::start_on(1, node_count, node_args).await
+    }
+
+    async fn start_on(s3_count: usize, node_count: usize, node_args: &str) -> Self {
         let dir = TempDir::new().unwrap();
         let node_args = node_args.split_whitespace().map(String::from).collect();
-        let spec = ClusterSpec { node_count, node_args, ..ClusterSpec::new(BINARY, dir.path()) };
+        let spec =
+            ClusterSpec { s3_count, node_count, node_args, ..ClusterSpec::new(BINARY, dir.path()) };
         let cluster = Cluster::start(spec).await.unwrap();
         let log = LogClient::new([cluster.logs[0].address().to_string()]).with_timeout(TIMEOUT);
         Self { cluster, log, _dir: dir }

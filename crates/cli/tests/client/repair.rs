@@ -8,6 +8,7 @@ use tidemark_env::Env;
 use tidemark_protocol::wire::{self, request};
 use tidemark_protocol::{Record, RecordsBuilder};
 use tidemark_rpc::{Frames, Lane, Peers};
+use tidemark_storage::{Cloud, Storage};
 use tokio::process::Command;
 
 use crate::{BINARY, TIMEOUT, World, partition};
@@ -21,7 +22,10 @@ fn specs() -> [StoreSpec; 2] {
 
 /// A cluster with rows in `job/cards/0`, all durable.
 async fn filled() -> (World, Client) {
-    let world = World::start(1, "").await;
+    fill(World::start(1, "").await).await
+}
+
+async fn fill(world: World) -> (World, Client) {
     let client = Client::new(world.config());
     let mut task = world.open(&client, &specs()).await;
     task.put(STORE, b"expired", b"value", Timestamp::ZERO).unwrap();
@@ -115,6 +119,28 @@ async fn the_partitions_of_a_bundle_that_is_given_up_are_rebuilt_once_their_sett
     world.expect("rebuild job/cards/0 --retention 60s --prefix-bytes 0", true, "is rebuilt").await;
     world.expect("rebuild job/other/0 --retention 0s --prefix-bytes 0", true, "is rebuilt").await;
     world.expect_whole(&client).await;
+}
+
+#[tokio::test]
+async fn any_one_of_three_buckets_may_lose_all_its_bundles() {
+    let lose = async |lost: usize| {
+        let (world, client) = fill(World::start_on(3, 1, "").await).await;
+        world.cluster.nodes[0].kill().await;
+        let url = world.cluster.storage_url().split(',').nth(lost).unwrap().to_owned();
+        let bucket = Arc::new(Cloud::open(&url, Env::system()).unwrap());
+        let (storage, mut paths) = (Storage::new(Env::system(), bucket), Vec::new());
+        for folder in ["bundles", "twins"] {
+            paths.extend(storage.list(folder).await.unwrap().into_iter().map(|it| it.path));
+        }
+        storage.delete(&paths).await.unwrap();
+        world.cluster.nodes[0].restart().await.unwrap();
+        // Before an open could replay anything.
+        world.expect("verify job", true, "job/cards/0 ok: 2000 rows").await;
+        world.expect_whole(&client).await;
+        assert_eq!(world.on_bucket("inspect job/cards/0").await.0, Some(0));
+        paths.len()
+    };
+    assert!(futures::future::join_all([0, 1, 2].map(lose)).await.iter().sum::<usize>() > 0);
 }
 
 #[tokio::test]

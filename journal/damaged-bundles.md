@@ -1,0 +1,47 @@
+# Bundles that are damaged
+
+**Decision.** A member treats a bundle with one bad copy as a wasteful one, and replaces it. If no copy is left, `tidemark give-up-bundle` gives up the partitions that it may have changed.
+
+## The problem
+
+A piece with one bad copy was read from its twin, but not written again. An idle job keeps its pieces for months, so a second fault would lose them.
+And a sealed member whose bundle had lost both copies had its slots refused for good.
+
+## One bad copy
+
+| option | why not |
+| --- | --- |
+| Copy the sound object over the bad one. | Each copy may be bad in another piece. A PUT that lands late could also bring back a bundle that has been deleted since. |
+| Mend only what a reader meets. | Nobody reads a twin, or an idle job's pieces. |
+| **Treat it as waste.** A base takes its manifests' place, its live pieces are copied one by one from whichever copy has them, and it is deleted. | Chosen. It writes no new kind of object, and a running member also gets over the loss of both copies of its manifests. |
+
+A listing every ten minutes finds a missing copy for two requests. Both copies are read once a day, one bundle in 5 s. A reader that meets a bad copy, and `verify`, start that at once.
+A member's pieces are at most as large as its small files, so the daily read is too. These intervals were chosen and not measured against any rate of faults.
+
+## No sound copy
+
+| option | why not |
+| --- | --- |
+| Go on from the bundle before. | It is a wrong answer: a confirmed snapshot would vanish, an owner's epoch would fall, and the log may have been trimmed. |
+| Give up all the member's slots. | It rebuilds thousands of partitions whose manifests are in later bundles. |
+| **A last base.** It has the entries of the bundles after the lost one. Every other partition of those slots gets a manifest that reads as corrupt. | Chosen. Successors need no new rule, and `rebuild`, `restore --drop-corrupt` and `drop` work as they did. |
+
+The tool refuses a member that has no seal, since that may still run and replace the bundle from its memory.
+A partition that only the lost bundle names, and that has no object of its own, cannot be listed. It looks dropped, as one did that had lost its manifest, spare and files.
+
+**What it costs.** Two lost objects used to stop one partition. They can now stop all of a node's, until an operator acts.
+
+## A dropped job's bytes
+
+A manifest has each file's first and last key. Retention counted only pieces as waste, so a bundle that was kept for another job's live pieces kept a dropped job's manifests for ever.
+Manifests that are out of date now count as dead pieces. The test drops one of two stores that share bundles, and searches every object for its bytes after 65 minutes.
+
+## What else the change of default found
+
+| what | cause | cure |
+| --- | --- | --- |
+| A bundle waited behind the uploads of files. | They shared one queue for storage. | Bundles go ahead. |
+| A forged manifest made a claim panic. | Only the old claim checked it. | The check is back. |
+| Nodes that started together sealed each other, for 3 s. | Each founder sealed every author that it saw. | A founder waits up to half a lease while another node is starting. None is sealed in 30 starts of 2 to 6 nodes. |
+| An idle node wrote a base 20 s after it was given unused slots. The oracle had been eased to 300 s for that. | Any bundle began a chain. | One without a manifest does not. The oracle is back at 150 s. |
+| With 500 ms a request, a node of 32 MiB refuses over 5% of the segments, where it refused under 5%. | A flush takes 1.5 to 2.1 s, and took 1.04: it waits for the bundle on its way, then for a PUT, then for the seal. | None. It is a known issue. To send the next bundle while the seal is looked for would save about a quarter, and needs the model first. |
