@@ -100,11 +100,13 @@ async fn misses_through_compactions(disk_bytes: u64) -> (Vec<u64>, [u64; 2]) {
             for round in [1, 2, 3] {
                 after_flushes.push(read_hot_rows(&primary, round).await);
             }
-            if flush >= 7 && file_count() < before {
-                break;
+            if flush >= 7 {
+                world.settle().await;
+                if file_count() < before {
+                    break;
+                }
             }
         }
-        world.settle().await;
     };
     tokio::select! { biased; () = rewrite => {}, () = follow => {} }
     assert!(writer.view().unwrap().files().all(|path| path != first_file));
