@@ -27,7 +27,7 @@ impl Cluster {
     /// Leaves the partition as `tidemark give-up-bundle` does. The nodes restart.
     pub async fn lose_manifest(&self, partition: &str) -> Result<()> {
         let partition = &partition.parse()?;
-        let lost = lost_manifest(partition, Some(&self.manifest(partition).await?));
+        let lost = lost_manifest(partition, self.manifest(partition).await.ok().as_deref());
         self.replace_manifest(partition, lost).await
     }
 

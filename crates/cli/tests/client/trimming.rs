@@ -8,14 +8,16 @@ use crate::restore::{STORE, client, save, write};
 use crate::{BINARY, World, partition};
 
 impl World {
-    /// Gives the idle owner, and the manifest's offset. The owner's last commit is then only in the log.
-    async fn take_last_flush_back(&self, client: &Client) -> (Task, u64) {
+    /// Gives the idle owner, whose last commit is then only in the log. Until that is replayed, none may be trimmed.
+    async fn take_last_flush_back(&self, client: &Client) -> Task {
         let mut task = self.open_rows(client).await;
         write(&mut task, "first").await.unwrap();
-        let (saved, offset) = (save(&mut task).await, task.offsets(STORE).committed);
+        let saved = save(&mut task).await;
         write(&mut task, "second").await.unwrap();
+        let durable = client.describe(&partition("rows")).await.unwrap().durable;
+        assert_eq!(durable, task.offsets(STORE).committed.0);
         self.restore(saved).await;
-        (task, offset.0)
+        task
     }
 
     async fn expect_no_loss_by_trim(&self, client: &Client, below: u64) {
@@ -46,32 +48,32 @@ fn durable_offsets(printed: &Value) -> Vec<u64> {
 async fn a_description_has_the_durable_offset_of_the_manifest_in_the_bucket() {
     let world = World::start(1, "").await;
     let client = client(&world);
-    let (_idle, restored) = world.take_last_flush_back(&client).await;
+    let _idle = world.take_last_flush_back(&client).await;
     let durable = client.describe(&partition("rows")).await.unwrap().durable;
     world.expect_no_loss_by_trim(&client, durable).await;
-    assert_eq!(durable, restored);
+    assert_eq!(durable, 0);
 }
 
 #[tokio::test]
 async fn no_command_calls_more_durable_than_the_bucket_has() {
     let world = World::start(1, "").await;
     let client = client(&world);
-    let (_idle, restored) = world.take_last_flush_back(&client).await;
+    let _idle = world.take_last_flush_back(&client).await;
     let mut told = Vec::new();
     for command in ["status", "status job", "stores", "stores job"] {
         told.extend(durable_offsets(&world.json(command).await));
     }
-    assert_eq!(world.json("stores job").await[0]["durable_offsets"]["0"], restored);
+    assert_eq!(world.json("stores job").await[0]["durable_offsets"]["0"], 0);
     world.expect("stores job", true, "job/rows/0").await;
     let highest = told.into_iter().max().unwrap();
     world.expect_no_loss_by_trim(&client, highest).await;
-    assert_eq!(highest, restored);
+    assert_eq!(highest, 0);
 }
 
 #[tokio::test]
 async fn a_flush_does_not_confirm_commits_that_the_bucket_no_longer_has() {
     let world = World::start(1, "").await;
-    let (mut idle, _) = world.take_last_flush_back(&client(&world)).await;
+    let mut idle = world.take_last_flush_back(&client(&world)).await;
     let outcome = idle.flush().await;
     assert!(matches!(outcome, Err(Error::Fenced(_))), "{outcome:?}");
 }

@@ -126,7 +126,7 @@ async fn a_read_of_a_snapshot_has_the_partitions_that_were_dropped_since() {
 
 #[tokio::test]
 async fn commands_tell_a_damaged_file_of_the_present_rows_from_one_that_only_a_snapshot_has() {
-    let world = World::start(3, "").await;
+    let world = World::start(3, "--piece-size 0").await;
     let (client, partition) = (Client::new(world.config()), "pay/cards/0".parse().unwrap());
     let mut task = world.open(&client, "pay", 0, &["cards"]).await;
     task.put(Store(0), b"key", b"value", Timestamp::ZERO).unwrap();
