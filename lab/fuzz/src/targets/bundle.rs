@@ -70,7 +70,7 @@ async fn commit(round: &mut Round) -> (Env, MemoryBucket, Contents) {
         let [manifest, file] =
             [(); 2].map(|()| Bytes::from(mutation::noise(&mut round.random, 200)));
         let (claim, _) = bundles.claim(&id).await.unwrap();
-        let pieces = BTreeMap::from([((1, 1), bundles.stage(&id.task, &file).unwrap())]);
+        let pieces = BTreeMap::from([((1, 1), bundles.stage(&id.task, &file, ()).unwrap())]);
         claim.commit(manifest.clone(), [(1, 1)].into(), pieces).unwrap().confirmed().await.unwrap();
         committed.extend([Some(manifest), Some(file)]);
     }
