@@ -4,19 +4,25 @@ use std::cmp::Ordering;
 
 use bytes::Bytes;
 
-/// Byte order. Most keys differ within 16 bytes, which takes no call to `memcmp`.
+/// Byte order. Keys of 8 to 32 bytes take no call to `memcmp`, nor do longer ones that differ by then.
 #[inline]
-pub fn compare_keys(mut left: &[u8], mut right: &[u8]) -> Ordering {
-    for _ in 0..2 {
-        let (Some(a), Some(b)) = (left.split_first_chunk(), right.split_first_chunk()) else {
-            break;
-        };
-        if a.0 != b.0 {
-            return u64::from_be_bytes(*a.0).cmp(&u64::from_be_bytes(*b.0));
+pub fn compare_keys(left: &[u8], right: &[u8]) -> Ordering {
+    const WORD_BYTES: usize = size_of::<u64>();
+    let common_bytes = left.len().min(right.len());
+    let Some(last_word) = common_bytes.checked_sub(WORD_BYTES) else {
+        return if common_bytes == 0 { left.len().cmp(&right.len()) } else { left.cmp(right) };
+    };
+    for word in 0..4 {
+        // The last word overlaps the one before.
+        let at = last_word.min(word * WORD_BYTES);
+        let read = |key: &[u8]| key[at..].first_chunk().copied().map(u64::from_be_bytes);
+        match read(left).cmp(&read(right)) {
+            Ordering::Equal if at == last_word => return left.len().cmp(&right.len()),
+            Ordering::Equal => {}
+            order => return order,
         }
-        (left, right) = (a.1, b.1);
     }
-    if left.is_empty() || right.is_empty() { left.len().cmp(&right.len()) } else { left.cmp(right) }
+    left.cmp(right)
 }
 
 /// The order in which a range is read.
@@ -173,7 +179,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn keys_compare_as_their_bytes_do(shared in 0..20usize, left in key(), right in key()) {
+        fn keys_compare_as_their_bytes_do(shared in 0..40usize, left in key(), right in key()) {
             let [left, right] = [left, right].map(|key| [vec![9; shared], key].concat());
             prop_assert_eq!(compare_keys(&left, &right), left.cmp(&right));
         }
