@@ -127,7 +127,9 @@ pub const MIN_VAIN_GETS: u32 = 16;
 pub const STAGED_LOOKUPS: usize = 32;
 /// A request prefetches a table's youngest files. Every lookup meets those, and few meet any one of
 /// a large run's.
-pub const MAX_PREFETCHED_TABLE_FILES: usize = 12;
+pub const MAX_PREFETCHED_TABLE_FILES: usize = 8;
+/// And the ends of this many files, which take eight cache lines.
+pub const MAX_PREFETCHED_TABLE_ENDS: usize = 64;
 /// A cached block of up to this size is prefetched before it is searched.
 pub const MAX_PREFETCHED_BLOCK_BYTES: usize = 5 << 10;
 /// A request has at most this many blocks on their way from the disk cache.

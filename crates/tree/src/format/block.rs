@@ -80,11 +80,6 @@ impl<B: Deref<Target = [u8]>> Block<B> {
         Block { bytes: self.bytes.into(), table: self.table }
     }
 
-    /// The same block in a `copy` of its bytes, which is not checked again.
-    pub fn with_copy<C>(&self, copy: C) -> Block<C> {
-        Block { bytes: copy, table: self.table }
-    }
-
     /// A block of its first row, with an empty value.
     pub fn without_value(&self) -> Block {
         let table = HEADER_BYTES + self.key(0).len();

@@ -87,20 +87,25 @@ impl From<Bytes> for BlockBytes {
     }
 }
 
+impl AsRef<[u8]> for BlockBytes {
+    fn as_ref(&self) -> &[u8] {
+        self
+    }
+}
+
+/// For several lookups to share. Its buffer becomes a spare one again after the last.
+impl From<BlockBytes> for Bytes {
+    fn from(bytes: BlockBytes) -> Self {
+        Self::from_owner(bytes)
+    }
+}
+
 /// Takes a block from the block cache. Each step of a search in it would wait for memory, so a usual one is prefetched whole.
 pub fn hold(block: Block) -> HeldBlock {
     if block.bytes().len() <= MAX_PREFETCHED_BLOCK_BYTES {
         prefetch(&block.bytes()[..]);
     }
     block.convert()
-}
-
-/// Copies a small block into a spare buffer.
-pub fn copy(block: &HeldBlock) -> HeldBlock {
-    let size_bytes = block.bytes().len();
-    let mut buffer = Buffer::take_at_least(size_bytes);
-    buffer.0[..size_bytes].copy_from_slice(block.bytes());
-    block.with_copy(BlockBytes::Own(buffer, size_bytes))
 }
 
 /// Unpacks a small block into a spare buffer.

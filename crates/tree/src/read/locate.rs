@@ -51,6 +51,15 @@ type Searches<'a> = SmallVec<[Search<'a>; STAGED_LOOKUPS]>;
 pub fn locate<'a>(queries: &[Query<'a>], candidates: &mut Candidates<'a>) {
     let (probes, searches) = (&mut Probes::new(), &mut Searches::new());
     let hints = &mut Prefetches::default();
+    for query in queries {
+        let (source, key) = match query {
+            Query::Get(get) => (get.source, LedKey::new(get.key)),
+            Query::Range(range) => (range.source, LedKey::new(range.keys.start)),
+        };
+        source.table.runs().for_each(|run| run.prefetch_for(key, hints));
+    }
+    hints.issue();
+
     for (position, query) in (0..).zip(queries) {
         find_files(query, |run, files, file, filter| {
             filter.inspect(|(filter, hash)| filter.prefetch(*hash, hints));

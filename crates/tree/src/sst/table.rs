@@ -12,7 +12,7 @@ use tidemark_env::Prefetches;
 use tidemark_protocol::{KeyRangeRef, Prefix, Tag, Timestamp};
 
 use super::{LoadedIndex, PartitionIo, Sst};
-use crate::constants::MAX_PREFETCHED_TABLE_FILES;
+use crate::constants::{MAX_PREFETCHED_TABLE_ENDS, MAX_PREFETCHED_TABLE_FILES};
 use crate::error::Error;
 use crate::format::{FileMembers, Filter, Index, MAX_RUNS, abbreviated_key};
 use crate::resources::Priority;
@@ -26,12 +26,16 @@ pub struct SstTable {
     /// Where each run's files are, its rows, and its size.
     runs: SmallVec<[(Range<u32>, u64, u64); MAX_RUNS]>,
     pub files: Box<[TableFile]>,
+    /// The first 8 bytes of each file's last key. A search of a large run would take a cache miss for each
+    /// step among the files themselves.
+    ends: Box<[u64]>,
 }
 
 /// One run of an [`SstTable`].
 #[derive(Clone, Copy)]
 pub struct TableRun<'a> {
     pub files: &'a [TableFile],
+    ends: &'a [u64],
     /// Tombstones included.
     pub rows: u64,
     pub size_bytes: u64,
@@ -106,8 +110,9 @@ impl TableSlot {
 
     #[inline]
     pub fn prefetch_files(&self, hints: &mut Prefetches) {
-        if let Some(SstTable { files, .. }) = self.0.lock().as_deref() {
+        if let Some(SstTable { files, ends, .. }) = self.0.lock().as_deref() {
             hints.add(&files[..files.len().min(MAX_PREFETCHED_TABLE_FILES)]);
+            hints.add(&ends[..ends.len().min(MAX_PREFETCHED_TABLE_ENDS)]);
         }
     }
 }
@@ -134,13 +139,16 @@ impl SstTable {
             let rows = run.iter().map(|sst| u64::from(sst.meta.rows)).sum();
             (start..files.len() as u32, rows, run.iter().map(|sst| sst.meta.size_bytes()).sum())
         };
-        Self { runs: runs.map(add).collect(), files: files.into() }
+        let runs = runs.map(add).collect();
+        let ends = files.iter().map(|file| first_word(file.leads[1])).collect();
+        Self { runs, files: files.into(), ends }
     }
 
     #[inline]
     pub fn run(&self, number: usize) -> TableRun<'_> {
         let (Range { start, end }, rows, size_bytes) = self.runs[number];
-        TableRun { files: &self.files[start as usize..end as usize], rows, size_bytes }
+        let own = start as usize..end as usize;
+        TableRun { files: &self.files[own.clone()], ends: &self.ends[own], rows, size_bytes }
     }
 
     #[inline]
@@ -154,7 +162,49 @@ impl SstTable {
     }
 }
 
+fn first_word(lead: u128) -> u64 {
+    (lead >> u64::BITS) as u64
+}
+
+/// How many of the first `files` of a run `start_in_time` for `key`. If the first ends beyond that key, as it
+/// mostly does, no other is loaded.
+#[inline]
+fn count_up_to(
+    files: &[TableFile],
+    key: LedKey<'_>,
+    start_in_time: impl Fn(&TableFile) -> bool,
+) -> usize {
+    match files {
+        [first, ..] if first.leads[1] > key.lead => start_in_time(first).into(),
+        _ => files.partition_point(start_in_time),
+    }
+}
+
 impl<'a> TableRun<'a> {
+    /// Its SSTs from the first that may not be below `key`, as far as 8 bytes tell. It loads none of them.
+    #[inline]
+    fn files_near(self, key: LedKey<'_>) -> &'a [TableFile] {
+        &self.files[self.ends.partition_point(|&end| end < first_word(key.lead))..]
+    }
+
+    /// Its SSTs that are not below `key`.
+    #[inline]
+    fn files_from(self, key: LedKey<'_>) -> &'a [TableFile] {
+        match self.files_near(key) {
+            near @ [first, ..] if !first.is_below(key) => near,
+            near => &near[near.partition_point(|file| file.is_below(key))..],
+        }
+    }
+
+    /// Prefetches what a search for `key` will read of its SSTs. That of a lone one is there already.
+    #[inline]
+    pub fn prefetch_for(self, key: LedKey<'_>, hints: &mut Prefetches) {
+        match self.files {
+            [only] => hints.add(&*only.members),
+            _ => self.files_near(key).iter().take(1).for_each(|file| hints.add(file)),
+        }
+    }
+
     /// The SSTs whose bounds include `key`: one at most, unless keys differ only after their first
     /// 64 bytes.
     #[inline]
@@ -162,14 +212,14 @@ impl<'a> TableRun<'a> {
         if let [file] = self.files {
             return if file.is_below(key) || file.is_above(key) { &[] } else { self.files };
         }
-        let files = &self.files[self.files.partition_point(|file| file.is_below(key))..];
-        &files[..files.iter().take_while(|file| !file.is_above(key)).count()]
+        let files = self.files_from(key);
+        &files[..count_up_to(files, key, |file| !file.is_above(key))]
     }
 
     /// The SSTs that may contain keys of the range.
     #[inline]
     pub fn files_in(self, LedRange(start, end): LedRange<'_>) -> &'a [TableFile] {
-        let files = &self.files[self.files.partition_point(|file| file.is_below(start))..];
+        let files = self.files_from(start);
         let Some(end) = end else { return files };
         let starts_below = |file: &TableFile| {
             file.leads[0]
@@ -177,7 +227,7 @@ impl<'a> TableRun<'a> {
                 .then_with(|| file.sst.meta.first[..].cmp(end.bytes))
                 .is_lt()
         };
-        &files[..files.partition_point(starts_below)]
+        &files[..count_up_to(files, end, starts_below)]
     }
 }
 
