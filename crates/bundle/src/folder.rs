@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 use tidemark_env::Env;
-use tidemark_storage::{Error as StorageError, Storage};
+use tidemark_storage::{Error as StorageError, Listed, Storage};
 
 use crate::constants::{FIRST_READ_BYTES, LONGEST_LISTING};
 use crate::error::Error;
@@ -35,13 +35,16 @@ pub struct Head {
 
 impl<'a> Folder<'a> {
     pub async fn list(env: &Env, storage: &'a Storage, author: Author) -> Result<Self, Error> {
-        let (began, folders) = (env.now(), [0, 1].map(|copy| author.folder(copy)));
-        let listings = try_join_all(folders.iter().map(|it| storage.list(it))).await?;
+        let began = env.now();
+        let listed = list_copies(storage, author).await?;
         if env.now() - began > LONGEST_LISTING {
-            return Err(Error::Unavailable(format!("the listing of {} took too long", folders[0])));
+            return Err(Error::Unavailable(format!(
+                "the listing of {} took too long",
+                author.folder(0)
+            )));
         }
         let mut sizes = BTreeMap::<_, [_; 2]>::new();
-        for object in listings.iter().flatten() {
+        for object in listed {
             if let Some((id, copy)) = BundleId::of_path(&object.path) {
                 sizes.entry(id.number).or_default()[copy] = Some(object.size_bytes);
             }
@@ -163,7 +166,13 @@ pub async fn head_of(env: &Env, storage: &Storage, author: Author) -> Result<Opt
 
 /// The paths of all copies of its bundles.
 pub async fn paths_of(storage: &Storage, author: Author) -> Result<Vec<String>, StorageError> {
-    let folders = [0, 1].map(|copy| author.folder(copy));
-    let listings = try_join_all(folders.iter().map(|it| storage.list(it))).await?;
-    Ok(listings.into_iter().flatten().map(|it| it.path).collect())
+    Ok(list_copies(storage, author).await?.into_iter().map(|it| it.path).collect())
+}
+
+async fn list_copies(storage: &Storage, author: Author) -> Result<Vec<Listed>, StorageError> {
+    let list =
+        async |copy| storage.list_stripe(&author.folder(copy), author.stripe(storage, copy)).await;
+    let (mut first, twins) = try_join(list(0), list(1)).await?;
+    first.extend(twins);
+    Ok(first)
 }

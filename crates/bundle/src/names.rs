@@ -35,7 +35,14 @@ impl Author {
     }
 
     pub(crate) fn seal(self, storage: &Storage, copy: usize) -> String {
-        in_stripe(storage, &format!("{SEALS}/{self}/{copy}"), self.random, copy)
+        storage.path_in_stripe(&format!("{SEALS}/{self}/{copy}"), self.stripe(storage, copy))
+    }
+
+    /// The bucket that has this `copy` of all its bundles, and of its seal. So its commits wait for only two buckets,
+    /// however many there are.
+    pub(crate) fn stripe(self, storage: &Storage, copy: usize) -> usize {
+        let count = storage.stripe_count();
+        ((self.random % count as u64) as usize + copy) % count
     }
 }
 
@@ -61,7 +68,7 @@ impl BundleId {
     /// Where its `copy`, 0 or 1, is.
     pub fn path(self, storage: &Storage, copy: usize) -> String {
         let name = format!("{}/{:012}", self.author.folder(copy), self.number);
-        in_stripe(storage, &name, self.author.random.wrapping_add(self.number), copy)
+        storage.path_in_stripe(&name, self.author.stripe(storage, copy))
     }
 
     /// The bundle at `path`, and which copy that is.
@@ -70,10 +77,4 @@ impl BundleId {
         let number = path.split('/').nth(2)?.split_once('-')?.0.parse().ok()?;
         Some((Self { author: Author::of_path(path)?, number }, copy))
     }
-}
-
-/// With several buckets, an object's two copies are in different ones.
-fn in_stripe(storage: &Storage, name: &str, hash: u64, copy: usize) -> String {
-    let count = storage.stripe_count();
-    storage.path_in_stripe(name, ((hash % count as u64) as usize + copy) % count)
 }

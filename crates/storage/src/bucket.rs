@@ -105,6 +105,10 @@ pub trait Bucket: Send + Sync + 'static {
     async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error>;
     /// Every object under the folder `prefix`, at any depth, in order.
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error>;
+    /// As [`Bucket::list`], for a folder whose objects are all in that stripe.
+    async fn list_stripe(&self, prefix: &str, _stripe: usize) -> Result<Vec<Listed>, Error> {
+        self.list(prefix).await
+    }
     /// As [`Bucket::list`], in any order, for a folder whose listing may not fit in memory.
     async fn walk(&self, prefix: &str, visit: Visitor) -> Result<(), Error> {
         self.list(prefix).await.map(|listed| listed.iter().for_each(|object| visit(&object.path)))

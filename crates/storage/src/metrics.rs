@@ -342,6 +342,10 @@ impl Bucket for MeteredBucket {
         self.count(Kind::List, prefix, self.bucket.list(prefix)).await
     }
 
+    async fn list_stripe(&self, prefix: &str, stripe: usize) -> Result<Vec<Listed>, Error> {
+        self.count(Kind::List, prefix, self.bucket.list_stripe(prefix, stripe)).await
+    }
+
     async fn walk(&self, prefix: &str, visit: Visitor) -> Result<(), Error> {
         self.count(Kind::List, prefix, self.bucket.walk(prefix, visit)).await
     }

@@ -159,6 +159,10 @@ impl Bucket for Striped {
         Ok(listed)
     }
 
+    async fn list_stripe(&self, prefix: &str, stripe: usize) -> Result<Vec<Listed>, Error> {
+        self.stripes[stripe].list(prefix).await
+    }
+
     async fn walk(&self, prefix: &str, visit: Visitor) -> Result<(), Error> {
         let each = self.stripes.iter().map(|stripe| stripe.walk(prefix, visit.clone()));
         try_join_all(each).await.map(drop)

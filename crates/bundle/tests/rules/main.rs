@@ -2,11 +2,13 @@
 
 mod world;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tidemark_bundle::{Bundles, Error, SEALS, seal};
+use tidemark_bundle::{Bundles, Error, SEALS, register, seal};
 use tidemark_protocol::TaskId;
+use tidemark_storage::{Bucket, Storage, Striped};
 
 use self::world::{World, author, claimed, commit, partition, roster};
 
@@ -204,4 +206,33 @@ async fn a_corrupt_copy_is_replaced_within_a_day_or_soon_after_a_read_has_met_it
         world.objects.lock().stored.remove(&path(1 - copy));
         assert_eq!(read().await, Ok(Some("first".into())));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn commits_and_a_takeover_use_only_the_two_buckets_of_their_member() {
+    let (env, stripes) = (World::new().env, [(); 5].map(|()| World::new()));
+    for (place, stripe) in (1..).zip(&stripes) {
+        let marker = format!("1 stripe {place} of 5");
+        stripe.objects.lock().stored.insert("stripes/place".into(), marker.into());
+    }
+    let buckets = stripes.iter().map(|it| Arc::new(it.clone()) as Arc<dyn Bucket>).collect();
+    let storage = Storage::new(env.clone(), Arc::new(Striped::join(&env, buckets).await.unwrap()));
+    let requests = || stripes.each_ref().map(|it| std::mem::take(&mut it.objects.lock().requests));
+    requests();
+    let start = async |number, roster| {
+        let member = Bundles::new(env.clone(), &storage);
+        register(&storage, author(number)).await.unwrap();
+        member.start(author(number));
+        member.follow(roster);
+        member
+    };
+    let old = start(1, roster(1, 1, &[])).await;
+    let claim = old.claim(&partition(0)).await.unwrap().0;
+    for round in 0..10 {
+        commit(&old, &claim, &format!("round {round}")).await.unwrap();
+    }
+    seal(&storage, author(1)).await.unwrap();
+    let new = start(6, roster(6, 2, &[(1, 0)])).await;
+    assert_eq!(claimed(&new).await, Ok(Some("round 9".into())));
+    assert_eq!(requests().map(|count| count > 0), [false, true, true, false, false]);
 }
