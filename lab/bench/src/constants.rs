@@ -59,7 +59,7 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 /// While the coordinator is not listening yet.
 pub(crate) const CONNECT_RETRY_EVERY: Duration = Duration::from_millis(250);
-/// A dead or stopped node must not delay the next second's sample.
+/// A dead or stopped node, or a slow stand-in, must not delay the next second's sample.
 pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_millis(700);
 /// The same for asking where tasks live, which follows in the same second.
 pub(crate) const LOCATE_TIMEOUT: Duration = Duration::from_millis(200);

@@ -7,6 +7,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tidemark_client::Client;
 use tidemark_protocol::Name;
 use tidemark_protocol::wire::{NodeStatus, Report};
+use tidemark_s3::Counts;
 use tokio::time::timeout;
 
 use crate::constants::STATUS_TIMEOUT;
@@ -20,11 +21,13 @@ pub(crate) struct Sampler {
     known: Vec<Metrics>,
     /// The final counters of processes that have been restarted since.
     past: Metrics,
+    /// The latest of object storage.
+    counts: Option<Counts>,
 }
 
 impl Sampler {
     pub fn new(client: Client) -> Self {
-        Self { client, known: Vec::new(), past: Metrics::default() }
+        Self { client, known: Vec::new(), past: Metrics::default(), counts: None }
     }
 
     /// One for each node, if it answers.
@@ -50,9 +53,12 @@ impl Sampler {
             cpu_ticks: CpuTicks::read(),
             ..Sample::default()
         };
-        let counts = async { deployment.storage.as_ref()?.counts().await.ok() };
+        let counts = async {
+            timeout(STATUS_TIMEOUT, deployment.storage.as_ref()?.counts()).await.ok()?.ok()
+        };
         let (statuses, counts) = tokio::join!(self.statuses(deployment), counts);
-        sample.storage = counts;
+        self.counts = counts.or(self.counts);
+        sample.storage = self.counts;
         self.known.resize_with(statuses.len(), Metrics::default);
         for (known, status) in self.known.iter_mut().zip(statuses) {
             let answered = status.is_some();
