@@ -210,5 +210,5 @@ By the end of the run, after both kills and a snapshot of everything, the bucket
 6. The eight mutants that the simulation misses, and `scripts/mutants` on all.
 7. `stores` asks for each partition by itself. Other members' manifests, staged pieces and shared GETs are in no memory budget. Bundles' requests count for no job.
 8. Nodes that start together seal each other, which takes a start from about 7 s to 10.
-9. Heartbeats still [grow with nodes times stripes](storage-limiter.md#heartbeats-still-grow-with-nodes-times-stripes). Bundles on several buckets have no test in CI.
+9. Heartbeats still [grow with nodes times stripes](storage-limiter.md#heartbeats-in-turn). Bundles on several buckets have no test in CI.
 10. Delete `tree/manifest/per_partition`, `cluster/bundle_switch`, fences, `Undo` and `SetAside`, and make `Resources::bundles` no option. The oracle reads unpacked manifests through `per_partition`, so it needs another way. Rewrite the repair pages.

@@ -39,10 +39,15 @@ The takeover is no faster, since both use every write that the bucket gives. In 
 - **One refusal in twenty as the threshold.** It is now one in nine, below the one in five that the limiter causes itself.
 - **What is left of that:** if a bucket refuses 15% at any rate from the first request on, the limit starts low, and grows by only 6% a second.
 
-## Heartbeats still grow with nodes times stripes
+## Heartbeats in turn
 
-[A patch](alternatives/heartbeats-in-turn.patch) has only the three watchers write to every stripe. The others write to two in turn, and to any that fails them. With 20 nodes and 20 stripes, that cut 420 PUTs a second to under 126.
+Every node wrote to every stripe each second, so heartbeats grew with nodes times stripes. Now only the three watchers do. The others write to two in turn, and to any that fails them.
+With 20 nodes and 20 stripes, that cuts 420 PUTs a second to under 126, counted in simulated time.
 
-It lost. When one of 12 stripes failed for all nodes, six of eight healthy nodes lost their membership, where today none does. The planner revoked nobody. A node gives up its lease if its storage
-fails while its neighbours' works, and most neighbours had yet to try that stripe. So the review needs all nodes to see an outage at once.
-A probe would first have to name the failing stripe, and count only a neighbour that has written to it since, as it does for a failed read. The patch has the test.
+That alone lost. When one of 12 stripes failed for all nodes, six of eight healthy nodes lost their membership, where none had before. The planner revoked nobody. A node gives up its lease if its storage
+fails while its neighbours' works, and most neighbours had yet to try that stripe. So the review needs neighbours to see an outage together.
+
+We first thought that a probe would have to name the failing stripe. But a probe already tells its sender's longest delay with storage. A node that hears of one over 250 ms now writes to all stripes, starting at once.
+A verdict takes over 4 s, so the neighbours have met the outage by then. No node loses its membership in that test.
+
+**What it costs.** Where storage often takes over 250 ms, heartbeats are as many as before. A node that alone loses a stripe which it does not use notices only when that has its turn, after up to half a second for each stripe.

@@ -42,7 +42,6 @@ git -C ../tiering apply "$PWD/journal/alternatives/tiering.patch"
 | [open-without-merge](open-without-merge.patch) | `9f79eec5` | Merges no runs in the flush that an open waits for. | [Its gain was not measured](../cpu-shortage.md#the-problem). |
 | [light-jobs-apart](light-jobs-apart.patch) | `2921cf50` | Gives the lightest jobs a serving thread of their own while all threads are crowded. | [Its gain is not known, and a heavy job loses a thread](../noisy-job.md). |
 | [pause-after-refusal](pause-after-refusal.patch) | `5b45dae8` | Stalls a partition for 50 ms after it refuses a segment for memory. | [Its gain is not known, and it fails two tests](../noisy-job.md). |
-| [heartbeats-in-turn](heartbeats-in-turn.patch) | `20649260` | Has most nodes write heartbeats to two stripes in turn, and not to all. | [An outage of one stripe cost healthy nodes their membership](../storage-limiter.md#heartbeats-still-grow-with-nodes-times-stripes). |
 | [urgent-flushes](urgent-flushes.patch) | `3bec9320` | Starts a flush beside the running one when the owner's tail is nearly full. | [Its gain was not measured](../kafka-misses.md#the-two-misses-profiles). |
 | [images-beside-disks](images-beside-disks.patch) | `97b673bc` | Has nodes with disks keep rows and save images, as those without do. | [It doubles what they upload, and a wipe is no shorter](../images.md#nodes-with-disks). |
 

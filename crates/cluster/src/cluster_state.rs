@@ -47,6 +47,8 @@ pub(crate) struct Shared {
     pub changed: watch::Sender<u64>,
     /// Brings the next renewal forward.
     pub renew_now: Notify,
+    /// Starts the next round of heartbeats at once.
+    pub beat_now: Notify,
 }
 
 #[derive(Default)]
@@ -77,11 +79,13 @@ pub(crate) struct ClusterState {
     /// While it is kept waiting: the members whose leases say that they cannot read the placement.
     pub blind: Vec<MemberId>,
     pub lease_ends: LeaseTime,
-    /// When every stripe had last taken a heartbeat, if storage has several.
+    /// When a round of heartbeats last ended, if storage has several.
     pub last_heartbeat: Option<Instant>,
     /// The node is the primary or the target of a slot that is being moved.
     pub moving: bool,
     pub planning: bool,
+    /// It lists the leases, and times their silences.
+    pub is_watching: bool,
     pub is_draining: bool,
     /// It drains only to restart, so others need not copy its replicas.
     pub is_restarting: bool,

@@ -98,6 +98,8 @@ pub(crate) const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// Each heartbeat to a stripe overwrites one of this many objects, at random. So none needs deleting,
 /// and a thousand members write each about once a second, which is GCS's limit.
 pub(crate) const HEARTBEAT_NAMES: u64 = 1024;
+/// The stripes to which a member that does not watch the leases writes in each round, if none fails.
+pub(crate) const HEARTBEAT_STRIPES: usize = 2;
 /// Under way at once: as many as begin within a lease.
 pub(crate) const MAX_HEARTBEAT_ROUNDS: usize = 4;
 /// Another member's short lease never cuts an attempt at a heartbeat below this. Storage gives up sooner.

@@ -86,12 +86,22 @@ impl Member {
             (1..=MAX_SLOTS).contains(&(config.slots as usize)) && config.lease.as_millis() > 0,
             "unusable: {config:?}"
         );
-        let (changed, renew_now) = (watch::Sender::new(0), Notify::new());
+        let (changed, renew_now, beat_now) = (watch::Sender::new(0), Notify::new(), Notify::new());
         let state = ClusterState { joining_since: Some(env.now()), ..ClusterState::default() };
         let (state, cluster) = (state.into(), ClusterId::default());
         let (storage, review) = (config.lease_storage(&storage), Default::default());
-        let shared =
-            Shared { env, storage, config, bundles, state, review, cluster, changed, renew_now };
+        let shared = Shared {
+            env,
+            storage,
+            config,
+            bundles,
+            state,
+            review,
+            cluster,
+            changed,
+            renew_now,
+            beat_now,
+        };
         let shared = Arc::new(shared);
         shared.connect_bundles();
         let background = shared.env.spawn({

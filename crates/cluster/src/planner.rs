@@ -82,7 +82,8 @@ impl<'a> Planner<'a> {
         if unchanged >= 2 * member.ilog2() {
             return self.round(me).await;
         }
-        self.shared.state.write().planning = false;
+        let mut state = self.shared.state.write();
+        (state.planning, state.is_watching) = (false, false);
         senior.lease() / 2
     }
 
@@ -90,6 +91,7 @@ impl<'a> Planner<'a> {
     async fn round(&mut self, me: MemberId) -> Duration {
         let Shared { env, config, state, .. } = self.shared;
         let began = env.now();
+        state.write().is_watching = true;
         let Survey { listing, round_trip, is_listed } = self.surveyor.survey().await;
         let latency = env.now() - began;
         let (placement, tag, is_own) = {

@@ -2,6 +2,11 @@
 //!
 //! While they fail, the node neither renews its lease nor times the silence of others. So to lose
 //! one stripe is to lose all storage, whether for one node or for all. Safety does not depend on this.
+//!
+//! A member that times others' leases writes to every stripe in each round, since it must notice an outage before it
+//! revokes anybody for that. Those are few. Each of the others writes to a few stripes in turn, and to any whose
+//! requests fail. So heartbeats grow with nodes plus stripes. But while a peer waits for storage they write to all, or
+//! that peer would take an outage of one stripe for a failure of its own.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -14,7 +19,8 @@ use tokio::sync::watch;
 
 use crate::cluster_state::Shared;
 use crate::constants::{
-    HEARTBEAT_NAMES, LEASE_LATE_SHARE, MAX_HEARTBEAT_ROUNDS, MIN_HEARTBEAT_TIMEOUT,
+    HEARTBEAT_NAMES, HEARTBEAT_STRIPES, LEASE_LATE_SHARE, MAX_HEARTBEAT_ROUNDS,
+    MIN_HEARTBEAT_TIMEOUT,
 };
 use crate::overlapping_retry::retry_until_available;
 use crate::placement::MemberEntry;
@@ -24,25 +30,25 @@ pub(crate) fn any_name(env: &Env, prefix: &str) -> String {
     format!("{prefix}{}", env.random() % HEARTBEAT_NAMES)
 }
 
-/// Writes to every stripe as often as a lease is renewed. With one bucket it does nothing.
+/// Makes a round as often as a lease is renewed. With one bucket it does nothing.
 pub(crate) async fn run(shared: &Shared) {
-    let Shared { env, storage, config, state, renew_now, .. } = shared;
+    let Shared { env, storage, config, state, renew_now, beat_now, .. } = shared;
     if storage.stripe_count() == 1 {
         return std::future::pending().await;
     }
-    let newest_round = &AtomicU64::new(0);
+    let (newest_round, count) = (&AtomicU64::new(0), storage.stripe_count());
+    let asked_rounds = &Vec::from_iter((0..count).map(|_| AtomicU64::new(0)));
     // Only the newest round tries again, for the older ones too. Otherwise a stripe that is overloaded
     // would get eight times as many heartbeats, each on a new connection.
-    let write = |stripe, round| async move {
-        if newest_round.load(Relaxed) > round {
+    let write = |stripe: usize, round| async move {
+        if asked_rounds[stripe].load(Relaxed) > round {
             std::future::pending::<()>().await;
         }
         let name = any_name(env, "cluster/heartbeats/");
         storage.put(&storage.path_in_stripe(&name, stripe), Bytes::new()).await
     };
     let timeout = || shortest_lease(shared).max(config.lease.min(MIN_HEARTBEAT_TIMEOUT));
-    let written_rounds =
-        &Vec::from_iter((0..storage.stripe_count()).map(|_| watch::Sender::new(0)));
+    let written_rounds = &Vec::from_iter((0..count).map(|_| watch::Sender::new(0)));
     let until_written = |stripe: usize, round| async move {
         let mut written = written_rounds[stripe].subscribe();
         tokio::select! {
@@ -53,12 +59,28 @@ pub(crate) async fn run(shared: &Shared) {
             }
         }
     };
+    let first_in_turn = env.random() as usize % count;
+    let due_stripes = &|round: u64| {
+        let is_watching = state.read().is_watching;
+        let tries_all = is_watching || shared.review.lock().peer_waits_for_storage;
+        let turn = (first_in_turn + round as usize * HEARTBEAT_STRIPES) % count;
+        let is_due = |&stripe: &usize| {
+            let written = *written_rounds[stripe].borrow();
+            let is_unproven = written == 0 || written < asked_rounds[stripe].load(Relaxed);
+            let has_turn = (stripe + count - turn) % count < HEARTBEAT_STRIPES;
+            tries_all || has_turn || is_unproven || storage.is_stripe_failing(stripe)
+        };
+        let due = Vec::from_iter((0..count).filter(is_due));
+        due.iter().for_each(|&stripe| asked_rounds[stripe].store(round, Relaxed));
+        due
+    };
     // Rounds overlap. One at a time, each slow one would be late for a moment, and hide a death.
-    let ticks = stream::once(ready(()))
-        .chain(stream::repeat(()).then(|()| env.sleep(shortest_lease(shared) / 4)));
+    let pause =
+        |()| async { _ = env.timeout(shortest_lease(shared) / 4, beat_now.notified()).await };
+    let ticks = stream::once(ready(())).chain(stream::repeat(()).then(pause));
     let round = |()| async {
         let round = newest_round.fetch_add(1, Relaxed) + 1;
-        let writes = join_all((0..storage.stripe_count()).map(|it| until_written(it, round)));
+        let writes = join_all(due_stripes(round).into_iter().map(|it| until_written(it, round)));
         shared.timed(|review| &mut review.heartbeats, writes).await;
         let was_late = is_late(shared);
         state.write().last_heartbeat = Some(env.now());

@@ -1,4 +1,4 @@
-//! Clusters whose storage is striped over two buckets, of which one fails.
+//! Clusters whose storage is striped over several buckets, of which one fails.
 
 #[expect(dead_code, reason = "the rest is for other tests")]
 mod world;
@@ -21,19 +21,28 @@ async fn striped_under(
     seed: u64,
     nodes: usize,
 ) -> (World, Vec<[Arc<Link>; 2]>) {
+    striped_over(planners_lease, seed, nodes).await
+}
+
+async fn striped_over<const STRIPES: usize>(
+    planners_lease: Option<Duration>,
+    seed: u64,
+    nodes: usize,
+) -> (World, Vec<[Arc<Link>; STRIPES]>) {
     let mut world = World::new(seed);
-    let (stores, mut links) = ([world.store.clone(), Arc::default()], Vec::new());
+    let (mut stores, mut links) = ([(); STRIPES].map(|()| Arc::default()), Vec::new());
+    stores[0] = world.store.clone();
     for node in 0..nodes {
         let link = |store| Link { env: world.env.clone(), store, faults: Mutex::default() };
-        let pair = stores.clone().map(link).map(Arc::new);
-        let stripes = pair.iter().map(|link| link.clone() as Arc<dyn Bucket>).collect();
+        let own = stores.clone().map(link).map(Arc::new);
+        let stripes = own.iter().map(|link| link.clone() as Arc<dyn Bucket>).collect();
         let bucket = Arc::new(Striped::join(&world.env, stripes).await.unwrap());
         world.lease = planners_lease.filter(|_| node + 2 < nodes);
-        world.start_on(format!("node-{node}"), pair[0].clone(), bucket);
+        world.start_on(format!("node-{node}"), own[0].clone(), bucket);
         if let Some(lease) = world.lease {
             world.run(3 * lease.as_secs() as u32).await;
         }
-        links.push(pair);
+        links.push(own);
     }
     world.run(10).await;
     world.open(12);
@@ -46,8 +55,8 @@ fn failures() -> [Faults; 2] {
     [Faults { cut: true, ..Faults::default() }, Faults { writes_fail: true, ..Faults::default() }]
 }
 
-fn set_faults(links: &[[Arc<Link>; 2]], stripe: usize, faults: Faults) {
-    links.iter().for_each(|pair| *pair[stripe].faults.lock() = faults);
+fn set_faults<const STRIPES: usize>(links: &[[Arc<Link>; STRIPES]], stripe: usize, faults: Faults) {
+    links.iter().for_each(|own| *own[stripe].faults.lock() = faults);
 }
 
 /// It may be the planner, and the bucket may have its lease, the placement, both or neither.
@@ -197,4 +206,46 @@ async fn a_bucket_that_stops_answering_gets_under_five_times_as_many_writes() {
     let usual = writes_with(Faults::default()).await;
     let unanswered = writes_with(Faults { cut: true, ..Faults::default() }).await;
     assert!(unanswered < 5 * usual, "{unanswered} against {usual}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn heartbeats_grow_with_nodes_plus_stripes_and_not_with_their_product() {
+    let (mut world, links) = striped_over::<20>(None, 1, 20).await;
+    let puts = || links[0].iter().map(|it| it.store.lock().requests["PUT"]).sum::<u64>();
+    let before = puts();
+    world.run(30).await;
+    // Each node renews its lease, three watch every stripe, and the others write to two.
+    let (per_s, expected) = ((puts() - before) / 30, 20 + 3 * 20 + 17 * 2);
+    assert!(per_s <= expected * 11 / 10, "{per_s}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_writes_to_the_stripes_in_turn_loses_its_tasks_with_any_of_them() {
+    for stripe in [0, 3, 7] {
+        let (mut world, links) = striped_over::<8>(None, stripe as u64, 6).await;
+        for faults in failures() {
+            // One of them at least watches no leases.
+            set_faults(&links[..4], stripe, faults);
+            world.run(25).await;
+            for _ in 0..10 {
+                assert_eq!(world.primaries(), [0, 0, 0, 0, 6, 6], "stripe {stripe}");
+                world.run(1).await;
+            }
+            set_faults(&links, stripe, Faults::default());
+            world.run(60).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_of_one_of_many_buckets_revokes_nobody() {
+    let (mut world, links) = striped_over::<12>(None, 1, 8).await;
+    let members = world.members();
+    for (stripe, faults) in (0..12).flat_map(|stripe| failures().map(|it| (stripe, it))) {
+        set_faults(&links, stripe, faults);
+        world.run(3 + 2 * stripe as u32).await;
+        set_faults(&links, stripe, Faults::default());
+        world.run(10).await;
+        assert_eq!(world.members(), members, "stripe {stripe}");
+    }
 }

@@ -115,6 +115,11 @@ impl Limiter {
     pub fn answers(&self) -> u64 {
         self.state.lock().answers
     }
+
+    /// Whether an attempt has failed since the last answer.
+    pub fn is_failing(&self) -> bool {
+        self.state.lock().failures_in_a_row > 0
+    }
 }
 
 impl State {

@@ -86,6 +86,11 @@ impl Storage {
         stripe_of(path, self.limiters.len())
     }
 
+    /// Whether a request to that stripe has failed since it last answered one.
+    pub fn is_stripe_failing(&self, stripe: usize) -> bool {
+        self.limiters[stripe].is_failing()
+    }
+
     /// `name` with the first suffix that puts it in that stripe.
     pub fn path_in_stripe(&self, name: &str, stripe: usize) -> String {
         let count = self.stripe_count();

@@ -213,6 +213,11 @@ fn judge(shared: &Shared) {
     let limits = Limits::of(shared.config.lease);
     review.judge(shared.env.now(), member, &placement.members, is_moving, limits);
     let (verdict, trouble) = (review.verdict, review.trouble());
+    let least_us = limits.slow_storage.as_micros() as u64 / 2;
+    let peer_waits = review.peers().any(|says| says.storage_peak_us >= least_us);
+    if !std::mem::replace(&mut review.peer_waits_for_storage, peer_waits) && peer_waits {
+        shared.beat_now.notify_one();
+    }
     drop(review);
     match trouble {
         _ if trouble == before.1 => {}

@@ -38,6 +38,8 @@ pub(crate) struct Review {
     pub(super) has_read_for: Vec<u64>,
     /// See [`Evidence::reads_fail_alone`].
     pub(super) reads_fail_alone: bool,
+    /// Storage has lately kept a peer waiting, perhaps in only one stripe.
+    pub peer_waits_for_storage: bool,
     sampled: Instant,
     storage: RecentDelay,
     /// For how long storage had been too slow for a lease at the last sample, if it was.
