@@ -15,8 +15,9 @@ use tidemark_storage::{Error as StorageError, Storage};
 use crate::constants::{BACKOFF, MIRROR_KEPT, READ_TIMEOUT, WINDOWS_KEPT};
 use crate::entry::{Entries, Entry};
 use crate::error::Error;
-use crate::folder::authors;
+use crate::folder::{Head, authors};
 use crate::ledger::{Ledger, Report};
+use crate::memory::TakeMemory;
 use crate::migration::OldManifests;
 use crate::mirror::{Mirror, Mirrors, last_holder};
 use crate::names::Author;
@@ -128,6 +129,16 @@ impl Bundles {
         self.0.old.get_or_init(|| old);
     }
 
+    /// Gives it the way to the node's memory budget.
+    pub fn connect_memory(&self, take: TakeMemory) {
+        self.0.mirrors.memory.take.get_or_init(|| take);
+    }
+
+    /// A member's highest bundle, without its entries. `None` if it has none. It writes nothing.
+    pub async fn head_of(&self, author: Author) -> Result<Option<Head>, Error> {
+        self.0.mirrors.head_of(author).await
+    }
+
     /// Whether the bucket has had an earlier format, by the last placement that it was given.
     pub fn is_migrated(&self) -> bool {
         self.0.roster.lock().is_migrated
@@ -195,7 +206,7 @@ impl Bundles {
     async fn take_over_unless_writing(&self) -> Result<(), Error> {
         let Shared { env, storage, .. } = &*self.0;
         if self.is_stopped() || is_sealed(storage, self.writer()?.author).await? {
-            let (author, roster) = take_over(env, storage).await?;
+            let (author, roster) = take_over(env, storage, &self.0.mirrors).await?;
             self.follow(roster);
             self.start(author);
             self.writer()?.hurry_for_good();

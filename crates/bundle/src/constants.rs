@@ -39,6 +39,10 @@ pub(crate) const HEDGE_AFTER: Duration = Duration::from_millis(700);
 pub(crate) const HEDGE_BYTES_PER_S: f64 = 8e6;
 /// This much of a bundle's end is read first. It mostly has the whole index.
 pub(crate) const FIRST_READ_BYTES: u64 = 256 << 10;
+/// A larger one takes this many times its size to fetch and decode.
+pub(crate) const INDEX_COPIES: u64 = 3;
+/// Memory for that is asked for so many times, with this pause.
+pub(crate) const ROOM_RETRIES: (u32, Duration) = (100, Duration::from_millis(50));
 /// The bundles of one member that are read at once: about all that it writes between two bases.
 pub(crate) const READS_AT_ONCE: usize = 128;
 /// A listing that has taken longer may have missed both the newest bundles and those that they made needless.

@@ -12,6 +12,7 @@ use tidemark_storage::{Error as StorageError, Listed, Storage};
 use crate::constants::{FIRST_READ_BYTES, LONGEST_LISTING};
 use crate::error::Error;
 use crate::index::Index;
+use crate::memory::{Charge, Memory};
 use crate::names::{Author, BundleId, FOLDERS};
 
 pub(crate) const MISSING: &str = "both its copies are missing";
@@ -72,13 +73,14 @@ impl<'a> Folder<'a> {
 
     /// `NoPointer`: the highest that can be read. One with a single copy, which is corrupt, was never confirmed.
     /// If it `mends`, the head has both copies afterwards.
-    pub async fn head(&self, mends: bool) -> Result<Option<Head>, Error> {
+    pub async fn head(&self, mends: bool, memory: &Memory) -> Result<Option<Head>, Error> {
         for (&number, sizes) in self.sizes.iter().rev() {
             // `Refuse`: no bundle is passed over that may have been confirmed.
             let Some(lacking) = sizes.iter().position(Option::is_none) else {
-                return Ok(Some(Head { number, index: self.index(number).await? }));
+                return Ok(Some(Head { number, index: self.index(number, memory).await? }));
             };
             let id = self.id(number);
+            let _charge = memory.charge(sizes[1 - lacking].unwrap_or(0)).await?;
             let whole = self.storage.get(&id.path(self.storage, 1 - lacking)).await?.bytes;
             let Ok(index) = Index::check(id, &whole).and_then(|()| Index::parse(id, &whole)) else {
                 continue;
@@ -92,7 +94,7 @@ impl<'a> Folder<'a> {
         Ok(None)
     }
 
-    pub async fn index(&self, number: u64) -> Result<Index, Error> {
+    pub async fn index(&self, number: u64, memory: &Memory) -> Result<Index, Error> {
         // Only its name counts, so no damage to it matters.
         if number == 0 {
             return Ok(Index::default());
@@ -101,7 +103,8 @@ impl<'a> Folder<'a> {
         let sizes = self.sizes.get(&number).copied().unwrap_or_default();
         for (copy, size_bytes) in (0..2).filter_map(|copy| Some((copy, sizes[copy]?))) {
             let path = id.path(self.storage, copy);
-            match self.read_end(&path, size_bytes).await.map(|end| Index::parse(id, &end)) {
+            let (end, _charge) = self.read_end(&path, size_bytes, memory).await?;
+            match end.map(|end| Index::parse(id, &end)) {
                 Ok(Ok(index)) => return Ok(index),
                 Ok(Err(found)) => {
                     tracing::error!(
@@ -122,7 +125,13 @@ impl<'a> Folder<'a> {
         Error::Corrupt { object: self.id(number).path(self.storage, 0), problem }
     }
 
-    async fn read_end(&self, path: &str, size_bytes: u64) -> Result<Bytes, StorageError> {
+    /// As much as has the index, or storage's error. It fails if there is no memory for that.
+    async fn read_end(
+        &self,
+        path: &str,
+        size_bytes: u64,
+        memory: &Memory,
+    ) -> Result<(Result<Bytes, StorageError>, Option<Charge>), Error> {
         let last = async |bytes: u64| match size_bytes {
             0 => Ok(Bytes::new()),
             _ => {
@@ -130,10 +139,14 @@ impl<'a> Folder<'a> {
                 self.storage.get_range(path, range, || async { true }).await
             }
         };
-        let end = last(FIRST_READ_BYTES).await?;
-        match Index::needed_bytes(&end) {
-            Ok(needed) if needed > FIRST_READ_BYTES && needed <= size_bytes => last(needed).await,
-            _ => Ok(end),
+        let end = last(FIRST_READ_BYTES).await;
+        match end.as_ref().map(|end| Index::needed_bytes(end)) {
+            Ok(Ok(needed)) if needed > FIRST_READ_BYTES && needed <= size_bytes => {
+                drop(end);
+                let charge = memory.charge(needed).await?;
+                Ok((last(needed).await, charge))
+            }
+            _ => Ok((end, None)),
         }
     }
 
@@ -157,11 +170,6 @@ pub async fn authors(storage: &Storage) -> Result<BTreeSet<Author>, StorageError
     let visit = Arc::new(move |path: &str| found.lock().extend(Author::of_path(path)));
     try_join_all(FOLDERS.map(|folder| storage.walk(folder, visit.clone()))).await?;
     Ok(std::mem::take(&mut *authors.lock()))
-}
-
-/// `None` if it has no bundle. It writes nothing.
-pub async fn head_of(env: &Env, storage: &Storage, author: Author) -> Result<Option<Head>, Error> {
-    Folder::list(env, storage, author).await?.head(false).await
 }
 
 /// The paths of all copies of its bundles.

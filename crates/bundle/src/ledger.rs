@@ -15,6 +15,7 @@ use crate::constants::{
 use crate::entry::{Entries, Entry};
 use crate::error::Error;
 use crate::index::Index;
+use crate::memory::Charge;
 use crate::names::{Author, BundleId};
 use crate::piece::{Piece, Place};
 use crate::retention::{Retention, Written};
@@ -80,9 +81,6 @@ struct Staged {
     bytes: u64,
     bytes_of_jobs: BTreeMap<Name, u64>,
 }
-
-/// What the caller has taken of its memory budget.
-type Charge = Box<dyn Send + Sync>;
 
 /// A claim of a partition.
 pub(crate) struct Ticket {

@@ -9,7 +9,7 @@
 //!
 //! - `constants`, `error`, `names`, `roster`: the numbers, the objects' paths, and what the placement says.
 //! - `piece`, `entry`, `index`: what a bundle has, and its bytes.
-//! - `retry`, `seal`, `folder`: requests about one member's objects.
+//! - `retry`, `memory`, `seal`, `folder`: requests about one member's objects.
 //! - `mirror`, `windows`: what has been read of other members' bundles.
 //! - `retention`, `ledger`: the writer's decisions, without I/O.
 //! - `migration`: the slots whose manifests are still those of an earlier format.
@@ -28,6 +28,7 @@ mod folder;
 mod index;
 mod ledger;
 mod loss;
+mod memory;
 mod migration;
 mod mirror;
 mod names;
@@ -44,10 +45,11 @@ mod writer;
 pub use crate::bundles::{Bundles, Found, RefreshRoster};
 pub use crate::entry::{Entry, FileId};
 pub use crate::error::Error;
-pub use crate::folder::{Head, authors, head_of, paths_of, register};
+pub use crate::folder::{Head, authors, paths_of, register};
 pub use crate::index::{Index, StoredPiece};
 pub use crate::ledger::Report;
 pub use crate::loss::{Assessment, Loss, assess};
+pub use crate::memory::{Charge, TakeMemory};
 pub use crate::migration::OldManifests;
 pub use crate::names::{Author, BundleId, FOLDERS, SEALS};
 pub use crate::piece::{Piece, Place};

@@ -60,9 +60,10 @@ pub async fn assess(
         return Ok(Assessment::Unsealed);
     }
     let folder = Folder::list(env, storage, author).await?;
-    let head = unless_corrupt(folder.head(false).await)?.flatten().map(|it| it.number);
+    let head =
+        unless_corrupt(folder.head(false, &mirrors.memory).await)?.flatten().map(|it| it.number);
     let head = head.or(folder.highest()).unwrap_or(0).max(floor);
-    let read = async |number| (number, folder.index(number).await);
+    let read = async |number| (number, folder.index(number, &mirrors.memory).await);
     let mut reads = stream::iter(folder.numbers()).map(read).buffered(READS_AT_ONCE);
     let mut readable = BTreeMap::new();
     while let Some((number, index)) = reads.next().await {

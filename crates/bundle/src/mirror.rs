@@ -15,6 +15,7 @@ use crate::entry::Entries;
 use crate::error::Error;
 use crate::folder::{Folder, Head, MISSING};
 use crate::index::Index;
+use crate::memory::Memory;
 use crate::names::{Author, BundleId};
 use crate::seal::is_sealed;
 
@@ -40,6 +41,7 @@ pub(crate) struct Mirrors {
     storage: Storage,
     /// A tool that only looks writes no missing copy.
     mends: bool,
+    pub memory: Memory,
     kept: Mutex<BTreeMap<Author, Kept>>,
 }
 
@@ -78,11 +80,12 @@ impl Mirror {
     async fn catch_up(
         &mut self,
         folder: &Folder<'_>,
+        memory: &Memory,
         Head { number, index }: Head,
     ) -> Result<(), Error> {
         let continues = self.slots.is_ok() && (index.base..number).contains(&self.head);
         let first = if continues { self.head + 1 } else { index.base };
-        let read = |number| async move { (number, folder.index(number).await) };
+        let read = |number| async move { (number, folder.index(number, memory).await) };
         let mut chain = stream::iter(first..number).map(read).buffered(READS_AT_ONCE);
         while let Some((number, read)) = chain.next().await {
             match read {
@@ -110,7 +113,16 @@ pub(crate) fn last_holder<'a>(
 
 impl Mirrors {
     pub fn new(env: Env, storage: Storage, mends: bool) -> Self {
-        Self { env, storage, mends, kept: Mutex::default() }
+        let memory = Memory { env: env.clone(), take: Default::default() };
+        Self { env, storage, mends, memory, kept: Mutex::default() }
+    }
+
+    /// Without its entries. `None` if `author` has no bundle. It writes nothing.
+    pub async fn head_of(&self, author: Author) -> Result<Option<Head>, Error> {
+        let folder = Folder::list(&self.env, &self.storage, author).await?;
+        let mut head = folder.head(false, &self.memory).await?;
+        head.iter_mut().for_each(|head| head.index.entries = Vec::new());
+        Ok(head)
     }
 
     /// By a listing that began after this call. `floor` is a bundle that `author` is known to have confirmed.
@@ -175,12 +187,12 @@ impl Mirrors {
             Some(known) if known.is_confirmed => return Ok(known.clone()),
             Some(known) => Mirror::clone(known),
             None => {
-                let Some(head) = folder.head(self.mends).await? else {
+                let Some(head) = folder.head(self.mends, &self.memory).await? else {
                     return Ok(Mirror::empty(author).into());
                 };
                 let mut mirror =
                     known.map_or_else(|| Mirror::empty(author), |it| Mirror::clone(it));
-                mirror.catch_up(folder, head).await?;
+                mirror.catch_up(folder, &self.memory, head).await?;
                 mirror
             }
         };

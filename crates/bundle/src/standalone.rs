@@ -5,17 +5,22 @@ use tidemark_env::Env;
 use tidemark_storage::Storage;
 
 use crate::error::Error;
-use crate::folder::{authors, head_of, register};
+use crate::folder::{authors, register};
+use crate::mirror::Mirrors;
 use crate::names::Author;
 use crate::roster::{Assignment, Roster, Source};
 use crate::seal::seal;
 
 /// Seals everyone who has a bundle, and gives all slots to a new member. Two calls must not overlap.
-pub(crate) async fn take_over(env: &Env, storage: &Storage) -> Result<(Author, Roster), Error> {
+pub(crate) async fn take_over(
+    env: &Env,
+    storage: &Storage,
+    mirrors: &Mirrors,
+) -> Result<(Author, Roster), Error> {
     let earlier = authors(storage).await?;
     let seal_and_read = async |&author| {
         seal(storage, author).await?;
-        Ok::<_, Error>(head_of(env, storage, author).await?.map(|head| head.index))
+        Ok::<_, Error>(mirrors.head_of(author).await?.map(|head| head.index))
     };
     let heads = try_join_all(earlier.iter().map(seal_and_read)).await?;
     let terms = heads.iter().flatten().flat_map(|index| index.terms.values().copied());

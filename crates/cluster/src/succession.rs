@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
-use tidemark_bundle::{Author, authors, head_of, paths_of, register, seal};
+use tidemark_bundle::{Author, authors, paths_of, register, seal};
 
 use crate::cluster_state::Shared;
 use crate::constants::SWEEP_DELAY;
@@ -75,11 +75,11 @@ impl Shared {
         let (next, storage) = (&planned, &self.storage.with_limiter());
         let seal_and_read = async |author: Author| {
             let is_joining = next.index_of(author.into()).is_some();
-            if is_joining && head_of(env, storage, author).await?.is_none_or(|it| it.number == 0) {
+            if is_joining && self.bundles.head_of(author).await?.is_none_or(|it| it.number == 0) {
                 return Ok(None);
             }
             self.seal(author).await;
-            head_of(env, storage, author).await.map(|head| Some((author, head)))
+            self.bundles.head_of(author).await.map(|head| Some((author, head)))
         };
         let floors = floors(present, reports.iter().map(|(&id, report)| (id, report.lease)));
         let report = |error: &_| tracing::error!(%error, "cannot found the cluster");

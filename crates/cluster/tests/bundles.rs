@@ -165,6 +165,25 @@ async fn a_founder_takes_no_earlier_bundle_for_a_head_that_has_lost_both_copies(
     }
 }
 
+/// Expected to fail: see docs/known-issues.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a confirmed commit has gone back")]
+async fn nor_for_one_that_no_lease_has_reported() {
+    let world = World::new();
+    let ((member, bundles), partition) = (world.start(4), "job/store/0".parse().unwrap());
+    member.joined().await;
+    let claim = bundles.claim(&partition).await.unwrap().0;
+    for manifest in ["first", "last"] {
+        world.env.sleep(Duration::from_secs(2)).await;
+        claim.commit(manifest.into(), [].into(), [].into()).unwrap().confirmed().await.unwrap();
+    }
+    bundles.stop();
+    drop(member);
+    let head = world.bundles().pop_last();
+    world.remove(|path| BundleId::of_path(path).is_some_and(|(id, _)| Some(id) == head));
+    assert!(world.run_writer(&[]).await.is_err(), "a confirmed commit has gone back");
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_old_copy_of_the_placement_and_the_leases_asks_for_no_bundle_that_was_deleted_since() {
     for has_late_put in [false, true] {

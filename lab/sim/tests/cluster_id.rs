@@ -205,6 +205,27 @@ async fn a_task_goes_on_in_a_recreated_cluster_whose_versions_are_higher() {
     }
 }
 
+/// Only on another bucket can the versions start over.
+#[tokio::test(start_paused = true)]
+async fn a_client_goes_on_in_a_new_cluster_whether_its_version_is_lower_equal_or_higher() {
+    let mut orders = BTreeSet::new();
+    for second in [&["c"][..], &["c", "a"], &["c", "a", "b"], &["c", "a", "b", "d"]] {
+        let world = World::new();
+        let storage = world.bucket();
+        world.start_in_turn(&["a", "b", "c"], &storage).await;
+        let worker = world.client("worker", &["c"]);
+        busy_once(&worker, "job", 0).await.flush().await.unwrap();
+        let version = worker.locate(&partition().task).await.unwrap().version;
+        world.delete_cluster(&storage, &[]).await;
+        world.start_in_turn(second, &world.bucket()).await;
+        orders.insert(world.status("c").placement_version.cmp(&version));
+        let mut task = busy_once(&worker, "job", 0).await;
+        world.overfill(&mut task).await.unwrap();
+        assert!(task.get(Store(0), &[0, 0, 1]).await.unwrap().is_some());
+    }
+    assert_eq!(orders.len(), 3);
+}
+
 /// The forgotten node is in no placement, and still names itself as the primary.
 #[tokio::test(start_paused = true)]
 async fn a_node_that_outlives_its_cluster_does_not_keep_a_task_from_the_next() {

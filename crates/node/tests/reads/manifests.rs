@@ -13,7 +13,7 @@ use tidemark_protocol::{MAX_KEY_BYTES, PartitionId, Reason};
 use tidemark_storage::{Bucket, Cloud, Condition, Error, Listed, Object, Storage, Tag};
 
 use super::allocations::expect_within;
-use crate::bucket::plant;
+use crate::bucket::{empty_storage, plant};
 use crate::{Rig, partition, reason};
 
 pub(super) fn field(tag: u32, bytes: Vec<u8>) -> Vec<u8> {
@@ -147,6 +147,23 @@ async fn a_partition_of_few_files_with_long_keys_needs_room_to_be_loaded() {
     assert_eq!(read(0).await, None);
     leave_free(&rig, 1 << 20);
     assert_eq!(read(1).await, Some(Reason::Busy));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_manifests_in_another_members_bundle_are_fetched_only_if_there_is_room() {
+    let (env, storage) = empty_storage();
+    let large = manifest("keys/store/0", 120, MAX_KEY_BYTES);
+    plant(&env, &storage, [("keys/store/0".into(), large)]).await;
+    let config = tidemark_node::Config::new("node".into());
+    let ledger = config.tree.ledger.clone();
+    let taken_bytes = ledger.free_bytes() as u64 - (1 << 20);
+    ledger.take(taken_bytes);
+    let mut start = Box::pin(Rig::start_as(config, env.clone(), storage, None));
+    assert!(env.timeout(Duration::ZERO, &mut start).await.is_err());
+    let wait = async { assert!(env.timeout(Duration::from_secs(60), &mut start).await.is_err()) };
+    expect_within(1, wait).await;
+    ledger.give_back(taken_bytes);
+    assert!(start.await.description(peek("keys")).await.unwrap().exists);
 }
 
 /// Each entry takes ten times as much once it is decoded.

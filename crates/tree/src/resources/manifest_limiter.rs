@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use tidemark_bundle::TakeMemory;
 use tidemark_env::Env;
 
 use super::{Charge, MemoryBudget};
 use crate::constants::{MANIFEST_ROOM_WAIT, MODEST_MANIFEST_BYTES};
 use crate::error::Error;
 
+#[derive(Clone)]
 pub struct ManifestLimiter {
     env: Env,
     memory: Arc<MemoryBudget>,
@@ -24,6 +26,17 @@ impl ManifestLimiter {
         let charge =
             self.memory.charge_buffers_from_caches(self.charged_bytes(bytes), takes_reserve);
         self.env.timeout(MANIFEST_ROOM_WAIT, charge).await.ok().flatten().ok_or(Error::NoRoom)
+    }
+
+    /// The same for the manifests that are read from other members' bundles.
+    pub fn for_bundles(&self) -> TakeMemory {
+        let limiter = self.clone();
+        Box::new(move |bytes| {
+            let limiter = limiter.clone();
+            Box::pin(async move {
+                Some(Box::new(limiter.charge(bytes, true).await.ok()?) as tidemark_bundle::Charge)
+            })
+        })
     }
 
     fn charged_bytes(&self, bytes: u64) -> u64 {

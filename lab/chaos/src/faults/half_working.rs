@@ -69,6 +69,12 @@ pub(super) async fn afflict(mut injection: Injection<'_>, ailment: Ailment) -> R
         match ailment {
             Ailment::LateStorage => node.to_storage.slow_down(" HTTP/1.1", LATE),
             Ailment::HangingGets => node.to_storage.slow_down("GET /", HANG),
+            // Only a node without pieces is sure to upload files.
+            Ailment::HangingUploads
+                if process.spec().args.iter().any(|it| it == "--piece-size=0") =>
+            {
+                node.to_storage.slow_down("PUT /tidemark/files/", HANG)
+            }
             Ailment::HangingUploads => node.to_storage.slow_down("PUT /tidemark/bundles/", HANG),
             Ailment::Unreachable => inward().for_each(|link| link.cut(Cut::Both)),
             Ailment::Stutter(stopped_ms, running_ms) => loop {

@@ -22,8 +22,8 @@ use self::model::Model;
 use self::site::Site;
 use crate::fixture::World;
 
-const SEEDS: Range<u64> = 0..8;
-const SEEDS_AT_ONCE: usize = 8;
+const SEEDS: Range<u64> = 0..11;
+const SEEDS_AT_ONCE: usize = 11;
 const STEPS: usize = 40;
 
 /// One seed's run.
