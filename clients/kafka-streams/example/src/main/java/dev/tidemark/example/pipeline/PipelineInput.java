@@ -27,7 +27,10 @@ public final class PipelineInput implements AutoCloseable {
   /** A repeat is of the payment this many before. */
   private static final int REPEAT_AFTER = 1000;
 
-  /** Longer than any window with its grace. */
+  /**
+   * Before the first payment, by more than any window with its grace. A later one could join an
+   * open session with an expired one, if Streams' record cache happens to have that still.
+   */
   private static final Duration LATE_BY = Duration.ofMinutes(20);
 
   private final Map<String, Object> settings;
@@ -82,7 +85,7 @@ public final class PipelineInput implements AutoCloseable {
 
   /** Payments of 100 cards whose windows have closed, if their task has had a recent one. */
   public void sendLate() {
-    sendForManyCards("late-" + payments, now() - LATE_BY.toMillis());
+    sendForManyCards("late-" + payments, START_MS - LATE_BY.toMillis());
   }
 
   /** Payments of 100 cards that a task drops, if it knows its stream time. */
