@@ -42,11 +42,16 @@ The check is that the rule's hash modulo N is the partition where the row is. So
 The command does not grow the inputs: that cannot be undone, and other jobs may read them. It does not take the operator's word that producers have stopped either. It reads every unread record, and each must be where its key now belongs.
 So producers may start again as soon as the topics have grown.
 
-Records in flight are drained, and not divided. They could be: but a subscription on its way needs the same change as a stored one, and a windowed key has no declared rule there.
+The command has the job drain its repartition topics before it asks for the growth, since a record there may fit no rule, and nothing can be undone afterwards. At first that was all.
+But the usual way to meet this problem is to add partitions, and see the job die with records in flight. So the switch divides those too, by their keys, and writes them as a clone does.
+For the same reason an input that has twice its readers' tasks at the snapshot counts as grown. The first version would have asked to double it again.
 
 It could have copied only a stopped job's last commit. Instead the changelogs are followed, since each partition then needs only its own snapshot and offset, and the one consistent cut is that of the stopped job.
 
-## A wrong guess in a test
+## Two wrong guesses in tests
+
+One run of the trial differed from RocksDB in one session of 3,722, which looked like rows lost in the clone. The changelogs showed a payment that was 20 minutes late, between an open session and one that had long expired.
+The job on RocksDB joined the two, and ours did not. Its store hides expired sessions too, so the row must have come from Streams' record cache, which any restart empties. Late payments now lie before all sessions.
 
 A left join seemed to have lost its unjoined records in a split. It had them all. After a restart Streams' first scan leaves its "earliest time" at the latest row's, so it emits nothing until that one is due. It does the same on RocksDB.
 

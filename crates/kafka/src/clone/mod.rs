@@ -1,6 +1,7 @@
 //! By its `plan`, a clone gets `inputs`, `topics` and `rows`. `export` gives a trimmed changelog its rows back.
 
 pub(crate) mod export;
+mod in_flight;
 pub(crate) mod inputs;
 pub(crate) mod offsets;
 pub(crate) mod plan;

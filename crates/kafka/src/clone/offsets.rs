@@ -6,9 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{Stream, TryStreamExt};
+use futures::Stream;
 use rdkafka::TopicPartitionList;
-use rdkafka::message::{Header, OwnedHeaders};
 use tidemark_client::{Error, LogError, Row};
 use tidemark_protocol::wire::InputOffset;
 use tidemark_protocol::{Name, Offset, PartitionId};
@@ -16,8 +15,6 @@ use tidemark_protocol::{Name, Offset, PartitionId};
 use crate::KafkaLog;
 use crate::clone::inputs::Comparison;
 use crate::clone::producer::CloneProducer;
-use crate::clone::row_batch::RowBatch;
-use crate::clone::topics::PlainRecord;
 use crate::connection::blocking_calls::{invalid, log_error};
 use crate::connection::group_offsets::{Offsets, add_offset, by_place, place, topics_of};
 use crate::cut::in_flight::RecordInFlight;
@@ -257,7 +254,7 @@ impl CloneOffsets {
         log: &KafkaLog,
         clone: &Name,
         producer: &CloneProducer,
-        mut in_flight: impl Stream<Item = Result<Row, Error>> + Unpin,
+        in_flight: impl Stream<Item = Result<Row, Error>> + Unpin,
     ) -> Result<(), Error> {
         let (known, mut list) =
             (log.group_offsets(clone.as_str()).await?, TopicPartitionList::new());
@@ -273,13 +270,11 @@ impl CloneOffsets {
             log.all_bounds(&log.find_or_create(name, &model, &[]).await?).await?;
         }
         producer.begin()?;
-        let mut batch = RowBatch::default();
-        while let Some(row) = in_flight.try_next().await? {
-            if let Some(full) = batch.push(row) {
-                send_in_flight(producer, clone, &known, full).await?;
-            }
-        }
-        send_in_flight(producer, clone, &known, batch).await?;
+        // A partition that has its offset has its records.
+        let lacking = |row: &Row| {
+            Ok(Some(RecordInFlight::parse(clone, row)?).filter(|it| !known.contains_key(&it.0)))
+        };
+        producer.send_in_flight(in_flight, lacking).await?;
         producer.send_offsets(clone.as_str(), list).await?;
         Ok(producer.commit().await?)
     }
@@ -331,28 +326,6 @@ impl CloneOffsets {
         }
         Ok(self)
     }
-}
-
-/// Leaves out the partitions whose offsets are `known`, since those have their records.
-async fn send_in_flight(
-    producer: &CloneProducer,
-    clone: &Name,
-    known: &Offsets,
-    batch: RowBatch,
-) -> Result<(), LogError> {
-    for row in &batch.rows {
-        let (place, record) = RecordInFlight::parse(clone, row)?;
-        if !known.contains_key(&place) {
-            let headers = record.headers.iter().fold(OwnedHeaders::new(), |all, it| {
-                all.insert(Header { key: &it.name, value: it.value.as_deref() })
-            });
-            let blank = PlainRecord::to(&place.0).partition(place.1.cast_signed());
-            let (key, payload) = (record.key.as_deref(), record.value.as_deref());
-            let sent = PlainRecord { key, payload, ..blank.timestamp(record.timestamp) };
-            drop(producer.send(sent.headers(headers))?);
-        }
-    }
-    producer.flush().await
 }
 
 impl KafkaLog {

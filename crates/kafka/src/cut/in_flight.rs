@@ -78,9 +78,9 @@ impl TaskLinks {
         for topic in &self.topics {
             for index in 0..topic.partitions {
                 let place = (topic.name.clone(), index);
-                // Without an offset the partition has no record, or else the cut has an obstacle.
-                let from = at.offsets.get(&place).map(|it| Offset(it.offset));
-                unread.extend(from.map(|from| (topic, index, from..at.ends[&place])));
+                // Only what has been committed is purged.
+                let from = at.offsets.get(&place).map_or(Offset::ZERO, |it| Offset(it.offset));
+                unread.push((topic, index, from..at.ends[&place]));
             }
         }
         let batches = move |(topic, index, offsets)| {

@@ -30,9 +30,9 @@ const KEEP: &str = "keep";
 pub struct TaskLinks {
     pub(crate) log: KafkaLog,
     pub(crate) job: Name,
-    /// By name, and at least one.
+    /// By name. A pause needs at least one.
     pub(crate) topics: Vec<Topic>,
-    can_pause: bool,
+    pub(crate) can_pause: bool,
 }
 
 impl KafkaLog {

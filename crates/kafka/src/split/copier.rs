@@ -5,19 +5,21 @@
 //! loses nothing.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::SystemTime;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rdkafka::TopicPartitionList;
 use tidemark_client::{Changelog, Error, LogError};
-use tidemark_protocol::{Offset, Segment};
+use tidemark_protocol::{Offset, PartitionId, Records, Segment};
 
-use super::plan::{Parent, SplitPlan};
+use super::plan::{DividedStore, Parent, SplitPlan, misplaced, too_late};
 use super::run::SplitProgress;
 use super::steps::Step;
 use crate::clone::producer::CloneProducer;
 use crate::clone::row_batch::{RowBatch, send_record};
+use crate::connection::blocking_calls::invalid;
 use crate::connection::group_offsets::Offsets;
 use crate::constants::{LONGEST_RENEWAL, SPLIT_READ_BYTES, SPLIT_READS_PER_COPIER};
 use crate::cut::standstill::Ends;
@@ -28,7 +30,7 @@ pub(super) struct Copier<'a> {
     /// The new changelogs, in the order of the plan's stores.
     pub(super) targets: &'a [Topic],
     pub(super) progress: &'a SplitProgress,
-    pub(super) producer: CloneProducer,
+    pub(super) producer: Arc<CloneProducer>,
     pub(super) parents: Vec<(&'a Parent, Step)>,
 }
 
@@ -52,10 +54,10 @@ impl Copier<'_> {
             if let Some(full) = batch.push(row) {
                 // A key with a zero byte after it is the next one.
                 let next = [&full.rows.last().expect("it is full").key[..], &[0]].concat();
-                self.commit_rows(which, &full, Step::Rows(next)).await?;
+                self.commit_rows(which, full, Step::Rows(next)).await?;
             }
         }
-        self.commit_rows(which, &batch, after_rows).await
+        self.commit_rows(which, batch, after_rows).await
     }
 
     /// Kafka may have emptied a quiet changelog, up to a marker that the store has never been sent.
@@ -68,13 +70,11 @@ impl Copier<'_> {
     async fn commit_rows(
         &mut self,
         which: usize,
-        batch: &RowBatch,
+        batch: RowBatch,
         step: Step,
     ) -> Result<(), Error> {
         self.producer.begin()?;
-        for row in &batch.rows {
-            self.send(self.parents[which].0, &row.key, Some(&row.value), 0)?;
-        }
+        self.send(self.parents[which].0, Rows::OfSnapshot(batch)).await?;
         self.commit(vec![(which, step)]).await
     }
 
@@ -98,9 +98,7 @@ impl Copier<'_> {
             self.producer.begin()?;
             let mut steps = Vec::new();
             for ((which, offsets, since), segment) in due.into_iter().zip(segments) {
-                for row in segment.records.iter() {
-                    self.send(self.parents[which].0, row.key, row.value, row.timestamp.0)?;
-                }
+                self.send(self.parents[which].0, Rows::OfLog(segment.records)).await?;
                 self.producer.flush().await?;
                 let since = if segment.end == offsets.end { time } else { since };
                 steps.push((which, Step::Log(segment.end, since)));
@@ -118,56 +116,36 @@ impl Copier<'_> {
     ) -> Result<Segment, Error> {
         let (log, Range { start, end }) = (&self.plan.log, offsets);
         if start == end {
-            return Ok(Segment { start, end, records: Default::default() });
+            return Ok(Segment { start, end, records: Records::default() });
         }
-        let too_late = |why: String| {
-            Error::Invalid(format!(
-                "the changelog of {} may have lost records that the split needs: {why}. Take another \
-                 snapshot, and split that under a new name",
-                parent.id
-            ))
-        };
         let segment = match log.read(&parent.id, start, end, SPLIT_READ_BYTES).await {
-            Err(LogError::Lost(why)) => return Err(too_late(why)),
+            Err(LogError::Lost(why)) => return Err(too_late(&parent.id, &why)),
             segment => segment?,
         };
-        let retention = log.delete_retention(&parent.id).await?;
-        if retention.is_some_and(|it| since.elapsed().is_ok_and(|age| age > it / 2)) {
-            return Err(too_late("it is behind by over half of delete.retention.ms".into()));
-        }
+        self.plan.check_deletes_are_kept(parent, since).await?;
         Ok(segment)
     }
 
-    /// Sends a row to its children. Without a value it is a delete at that time.
-    fn send(
-        &self,
-        parent: &Parent,
-        key: &[u8],
-        value: Option<&[u8]>,
-        delete_ms: u64,
-    ) -> Result<(), Error> {
-        let (store, index) = (self.plan.store(parent), parent.id.task.index);
-        self.progress.bytes[index as usize]
-            .fetch_add((key.len() + value.map_or(0, <[u8]>::len)) as u64, Relaxed);
-        let (format, divider) = (store.source.format, &store.divider);
-        let (key, value, time) = match value {
-            Some(value) => {
-                let (key, value, time) = format.record(key, value)?;
-                let value = divider.value(&key, value).ok_or_else(|| parent.misplaced())?;
-                (key, Some(value), time)
+    /// Sends these `rows` of `parent` to its children. That takes most of a split's CPU, so it has a thread.
+    async fn send(&self, parent: &Parent, rows: Rows) -> Result<(), Error> {
+        let sender = Sender {
+            producer: self.producer.clone(),
+            store: self.plan.stores[parent.store].clone(),
+            target: self.targets[parent.store].clone(),
+            parent: parent.id.clone(),
+        };
+        let sent = tokio::task::spawn_blocking(move || match rows {
+            Rows::OfSnapshot(batch) => batch
+                .rows
+                .iter()
+                .map(|it| sender.send(&it.key, Some(&it.value), 0))
+                .sum::<Result<u64, _>>(),
+            Rows::OfLog(records) => {
+                records.iter().map(|it| sender.send(it.key, it.value, it.timestamp.0)).sum()
             }
-            None => (format.record_key(key)?, None, delete_ms.cast_signed()),
-        };
-        let children = match divider.children(index, &key) {
-            Some(children) => children,
-            // No row has such a key.
-            None if value.is_none() => return Ok(()),
-            None => return Err(parent.misplaced()),
-        };
-        for child in children {
-            let blank = store.target.row_record(&self.targets[parent.store], child);
-            drop(send_record(&self.producer, format, blank, (&key, value.as_deref(), time))?);
-        }
+        });
+        let size_bytes = sent.await.map_err(invalid)??;
+        self.progress.bytes[parent.id.task.index as usize].fetch_add(size_bytes, Relaxed);
         Ok(())
     }
 
@@ -182,6 +160,46 @@ impl Copier<'_> {
         self.producer.commit().await?;
         steps.into_iter().for_each(|(which, step)| self.parents[which].1 = step);
         Ok(())
+    }
+}
+
+enum Rows {
+    OfSnapshot(RowBatch),
+    OfLog(Records),
+}
+
+/// All that it takes to divide one parent's rows.
+struct Sender {
+    producer: Arc<CloneProducer>,
+    store: Arc<DividedStore>,
+    target: Topic,
+    parent: PartitionId,
+}
+
+impl Sender {
+    /// Returns the row's size. Without a value it is a delete at that time.
+    fn send(&self, key: &[u8], value: Option<&[u8]>, delete_ms: u64) -> Result<u64, Error> {
+        let size_bytes = (key.len() + value.map_or(0, <[u8]>::len)) as u64;
+        let (format, divider) = (self.store.source.format, &self.store.divider);
+        let (key, value, time) = match value {
+            Some(value) => {
+                let (key, value, time) = format.record(key, value)?;
+                let value = divider.value(value).ok_or_else(|| misplaced(&self.parent))?;
+                (key, Some(value), time)
+            }
+            None => (format.record_key(key)?, None, delete_ms.cast_signed()),
+        };
+        let children = match divider.children(self.parent.task.index, &key) {
+            Some(children) => children,
+            // No row has such a key.
+            None if value.is_none() => return Ok(size_bytes),
+            None => return Err(misplaced(&self.parent)),
+        };
+        for child in children {
+            let blank = self.store.target.row_record(&self.target, child);
+            drop(send_record(&self.producer, format, blank, (&key, value.as_deref(), time))?);
+        }
+        Ok(size_bytes)
     }
 }
 

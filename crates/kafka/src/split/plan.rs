@@ -3,11 +3,12 @@
 //! The plan is a function of the snapshot, which has the job's declaration. So the marks record it, by naming that.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_client::{Client, Error, LogError, Range, Row};
+use tidemark_client::{Changelog, Client, Error, LogError, Range, Row};
 use tidemark_protocol::wire::split_rule::Kind;
 use tidemark_protocol::wire::{self, Subtopology};
 use tidemark_protocol::{ChangelogId, Name, Offset, PartitionId, Settings, SnapshotId};
@@ -27,14 +28,14 @@ pub struct SplitPlan {
     pub(super) client: Client,
     pub(super) job: Name,
     pub(super) new: Name,
-    pub(super) stores: Vec<DividedStore>,
+    pub(super) stores: Vec<Arc<DividedStore>>,
     /// The partitions of all stores, store by store.
     pub(super) parents: Vec<Parent>,
     /// The job's own inputs, with the partitions that they had at the snapshot.
     pub(super) inputs: Vec<Topic>,
     /// Its repartition topics.
     pub(super) links: Vec<Topic>,
-    subtopologies: Vec<Subtopology>,
+    pub(super) subtopologies: Vec<Subtopology>,
 }
 
 pub(super) struct DividedStore {
@@ -92,6 +93,7 @@ impl KafkaLog {
             plan.add_store(partitions, changelogs).await?;
         }
         plan.check_rules_are_known()?;
+        plan.discount_early_growth(parts)?;
         Ok(plan)
     }
 
@@ -168,7 +170,7 @@ impl SplitPlan {
         }
         let target = ClonedLog::of_split(&self.new, first, part.id, doubled(&source));
         let divider = self.divider(&source)?;
-        self.stores.push(DividedStore { source, target, divider, settings });
+        self.stores.push(DividedStore { source, target, divider, settings }.into());
         Ok(())
     }
 
@@ -186,12 +188,8 @@ impl SplitPlan {
         {
             rule.set_kind(Kind::Unknown);
         }
-        let responses = self.links.iter().filter(|it| {
-            subtopology.outputs.contains(&it.name)
-                && it.name.to_lowercase().contains("-subscription-response-")
-        });
-        let counts = BTreeSet::from_iter(responses.map(|it| it.partitions));
-        if rule.kind() == Kind::Subscription && counts.len() != 1 {
+        let primary_partitions = self.primary_partitions(subtopology);
+        if rule.kind() == Kind::Subscription && primary_partitions.is_none() {
             return Err(invalid(format!(
                 "{} cannot be split: its task joins tables of different numbers of partitions by \
                  foreign keys",
@@ -201,9 +199,50 @@ impl SplitPlan {
         Ok(Divider {
             rule,
             partitions: source.partitions,
-            primary_partitions: counts.first().copied().unwrap_or(1),
+            primary_partitions: primary_partitions.unwrap_or(1),
             window_bytes: source.format.key_suffix_bytes(),
         })
+    }
+
+    /// Those of the tables to which a `subtopology` answers subscriptions, if they all have the same.
+    pub(super) fn primary_partitions(&self, subtopology: &Subtopology) -> Option<u32> {
+        let written = self.links.iter().filter(|it| subtopology.outputs.contains(&it.name));
+        let responses =
+            written.filter(|it| it.name.to_lowercase().contains("-subscription-response-"));
+        let counts = BTreeSet::from_iter(responses.map(|it| it.partitions));
+        counts.first().copied().filter(|_| counts.len() == 1)
+    }
+
+    /// An input may have grown before the snapshot. It then has more partitions than its readers have tasks.
+    fn discount_early_growth(&mut self, parts: &Parts) -> Result<(), LogError> {
+        let known = Vec::from_iter(cuts(parts).flat_map(|(_, cut)| &cut.inputs));
+        for input in &mut self.inputs {
+            let Some(reader) = self.subtopologies.iter().find(|it| it.inputs.contains(&input.name))
+            else {
+                continue;
+            };
+            let changelogs = self.stores.iter().map(|it| &it.source);
+            let tasks = changelogs
+                .filter(|it| reader.changelogs.contains(&it.name))
+                .map(|it| it.partitions)
+                .max();
+            // Only its outputs tell the tasks of a subtopology without stores, unless the job has named their number.
+            let outputs = self.links.iter().filter(|it| reader.outputs.contains(&it.name));
+            let half = input.partitions / 2;
+            let has_read_upper_half = known.iter().any(|it| {
+                it.topic == input.name && it.partition >= half && !it.metadata.is_empty()
+            });
+            let likely = tasks.or(outputs.map(|it| it.partitions).max());
+            if likely.map(|it| 2 * it) == Some(input.partitions) && !has_read_upper_half {
+                input.partitions = half;
+            } else if let Some(tasks) = tasks.filter(|&it| it < input.partitions) {
+                return Err(invalid(format!(
+                    "{} has grown to {} partitions, and a split of {tasks} tasks needs twice their number",
+                    input.name, input.partitions
+                )));
+            }
+        }
+        Ok(())
     }
 
     fn check_rules_are_known(&self) -> Result<(), LogError> {
@@ -240,16 +279,32 @@ impl SplitPlan {
     /// Holds the first rows of each partition against its rule. The copy does so with all.
     pub(super) async fn check_samples(&self) -> Result<(), Error> {
         let check = async |parent: &Parent| {
+            if self.log.high_watermark(&parent.id).await? > parent.offset.next() {
+                self.check_deletes_are_kept(parent, parent.taken).await?;
+            }
             let (store, mut rows) =
                 (self.store(parent), self.rows(parent, &[], SPLIT_SAMPLE_ROWS).await?);
             while let Some(row) = rows.try_next().await? {
                 let (key, value, _) = store.source.format.record(&row.key, &row.value)?;
                 let children = store.divider.children(parent.id.task.index, &key);
-                children.and(store.divider.value(&key, value)).ok_or_else(|| parent.misplaced())?;
+                children.and(store.divider.value(value)).ok_or_else(|| misplaced(&parent.id))?;
             }
             Ok(())
         };
         self.for_each_parent(check).await
+    }
+
+    /// Fails if log compaction may have removed a delete that was decided `since` that time.
+    pub(super) async fn check_deletes_are_kept(
+        &self,
+        parent: &Parent,
+        since: SystemTime,
+    ) -> Result<(), Error> {
+        let retention = self.log.delete_retention(&parent.id).await?;
+        if retention.is_some_and(|it| since.elapsed().is_ok_and(|age| age > it / 2)) {
+            return Err(too_late(&parent.id, "it is behind by over half of delete.retention.ms"));
+        }
+        Ok(())
     }
 
     /// Fails if the job is no longer as the snapshot has it.
@@ -286,17 +341,20 @@ impl SplitPlan {
     }
 }
 
-const HOW_TO_NAME: &str = "Give each a rule in the job's tidemark.split.rules, as STORE=key, \
+const HOW_TO_NAME: &str = "Give each such store a rule in the job's tidemark.split.rules, as STORE=key, \
     STORE=key[FROM:TO], STORE=both or STORE=one. Then restart the job, and take another snapshot";
 
-impl Parent {
-    /// For a row that its rule does not explain.
-    pub(super) fn misplaced(&self) -> Error {
-        Error::Invalid(format!(
-            "{} has a row that Kafka's default partitioner would not have sent there. A job whose \
-             producers use another cannot be split. If the store's keys are not its records': \
-             {HOW_TO_NAME}",
-            self.id
-        ))
-    }
+/// For a row that its rule does not explain.
+pub(super) fn misplaced(parent: &PartitionId) -> Error {
+    Error::Invalid(format!(
+        "{parent} has a row that Kafka's default partitioner would not have sent there. A job whose \
+         producers use another cannot be split. Or the store's keys are not its records'. {HOW_TO_NAME}"
+    ))
+}
+
+pub(super) fn too_late(parent: &PartitionId, why: &str) -> Error {
+    Error::Invalid(format!(
+        "the changelog of {parent} may have lost records that the split needs: {why}. Take another \
+         snapshot, and split that under a new name"
+    ))
 }

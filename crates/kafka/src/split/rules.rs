@@ -9,10 +9,9 @@ use std::borrow::Cow;
 use tidemark_protocol::wire::SplitRule;
 use tidemark_protocol::wire::split_rule::Kind;
 
-/// The version of a subscription's value from which on it ends with the primary key's partition.
-const SUBSCRIPTION_WITH_PARTITION: u8 = 1;
-/// That value's first byte also tells whether it has a hash.
-const SUBSCRIPTION_VERSION_BITS: u8 = 0x7f;
+/// In the first byte of a subscription's value, beside its version.
+const SUBSCRIPTION_LACKS_HASH: u8 = 0x80;
+const SUBSCRIPTION_HASH_BYTES: usize = 16;
 
 /// Divides one store.
 pub(super) struct Divider {
@@ -38,26 +37,16 @@ impl Divider {
             Kind::One => (parent, None),
             Kind::Both => (parent, Some(parent + self.partitions)),
             Kind::Key => (child(self.part(key)?, parent, self.partitions)?, None),
-            Kind::Subscription => (child(keys_of_join(key)?.0, parent, self.partitions)?, None),
+            Kind::Subscription => (child(foreign_key(key)?, parent, self.partitions)?, None),
         };
         Some([first].into_iter().chain(second))
     }
 
     /// The value that the children get. `None` if it is none of such a store.
-    pub(super) fn value<'a>(&self, key: &[u8], value: &'a [u8]) -> Option<Cow<'a, [u8]>> {
-        if self.rule.kind() != Kind::Subscription {
-            return Some(value.into());
-        }
-        match value.first()? & SUBSCRIPTION_VERSION_BITS {
-            // Its responses go by their keys.
-            0 => Some(value.into()),
-            SUBSCRIPTION_WITH_PARTITION => {
-                let (rest, parent) = value.split_last_chunk()?;
-                let (primary, parent) = (keys_of_join(key)?.1, u32::from_be_bytes(*parent));
-                let child = child(primary, parent, self.primary_partitions)?;
-                Some([rest, &child.to_be_bytes()].concat().into())
-            }
-            _ => None,
+    pub(super) fn value<'a>(&self, value: &'a [u8]) -> Option<Cow<'a, [u8]>> {
+        match self.rule.kind() {
+            Kind::Subscription => subscription(value, self.primary_partitions),
+            _ => Some(value.into()),
         }
     }
 
@@ -69,13 +58,33 @@ impl Divider {
     }
 }
 
-/// The foreign key and the primary key.
-fn keys_of_join(key: &[u8]) -> Option<(&[u8], &[u8])> {
+/// A subscription's key has its length, the foreign key and the primary key.
+fn foreign_key(key: &[u8]) -> Option<&[u8]> {
     let (foreign_bytes, keys) = key.split_first_chunk()?;
-    keys.split_at_checked(u32::from_be_bytes(*foreign_bytes) as usize)
+    keys.get(..u32::from_be_bytes(*foreign_bytes) as usize)
 }
 
-fn child(key: &[u8], parent: u32, partitions: u32) -> Option<u32> {
+/// A subscription's `value`, stored or in flight, once the table with the primary keys has twice its `partitions`.
+/// It has a version, an instruction, mostly a hash, the primary key, and from version 1 on that key's partition.
+pub(super) fn subscription(value: &[u8], partitions: u32) -> Option<Cow<'_, [u8]>> {
+    let first = *value.first()?;
+    match first & !SUBSCRIPTION_LACKS_HASH {
+        // Its responses go by their keys.
+        0 => Some(value.into()),
+        1 => {
+            let (rest, parent) = value.split_last_chunk()?;
+            let hash_bytes =
+                if first & SUBSCRIPTION_LACKS_HASH == 0 { SUBSCRIPTION_HASH_BYTES } else { 0 };
+            let child =
+                child(rest.get(2 + hash_bytes..)?, u32::from_be_bytes(*parent), partitions)?;
+            Some([rest, &child.to_be_bytes()].concat().into())
+        }
+        _ => None,
+    }
+}
+
+/// The child of `parent` that gets `key`. `None` if that key does not belong in `parent`.
+pub(super) fn child(key: &[u8], parent: u32, partitions: u32) -> Option<u32> {
     let child = default_partition(key, 2 * partitions);
     (child % partitions == parent).then_some(child)
 }
@@ -156,10 +165,12 @@ mod tests {
             assert_eq!(children(&divider, child % 4, &key), Some(vec![child]));
             let value = |at: u32| [&[0x81, 2], primary.as_bytes(), &at.to_be_bytes()].concat();
             let next = default_partition(primary.as_bytes(), 6);
-            assert_eq!(divider.value(&key, &value(next % 3)).unwrap(), value(next));
-            assert_eq!(divider.value(&key, &value((next + 1) % 3)), None);
-            assert_eq!(divider.value(&key, &[0x80, 2]).unwrap(), &[0x80, 2][..]);
-            assert_eq!(divider.value(&key, &[0x82, 2, 0, 0, 0, 0]), None);
+            assert_eq!(divider.value(&value(next % 3)).unwrap(), value(next));
+            assert_eq!(divider.value(&value((next + 1) % 3)), None);
+            let hashed = |at: u32| [&[1, 2][..], &[9; 16], &value(at)[2..]].concat();
+            assert_eq!(divider.value(&hashed(next % 3)).unwrap(), hashed(next));
+            assert_eq!(divider.value(&[0x80, 2]).unwrap(), &[0x80, 2][..]);
+            assert_eq!(divider.value(&[0x82, 2, 0, 0, 0, 0]), None);
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_client::{Error, LogError};
-use tidemark_protocol::{CloneStage, Offset};
+use tidemark_protocol::CloneStage;
 use tokio::time::sleep;
 
 use super::copier::Copier;
@@ -153,7 +153,7 @@ impl SplitPlan {
             let producer = CloneProducer::fence(&self.log, &work, targets);
             let parents = self.parents.iter().skip(number).step_by(SPLIT_COPIERS);
             let parents = parents.map(|it| (it, Step::Rows(Vec::new()))).collect();
-            Ok(Copier { plan: self, targets, progress, producer: producer.await?, parents })
+            Ok(Copier { plan: self, targets, progress, producer: producer.await?.into(), parents })
         };
         try_join_all((0..SPLIT_COPIERS.min(self.parents.len())).map(fence)).await
     }
@@ -206,10 +206,11 @@ impl Follower<'_> {
         let (plan, mut switch) = (self.plan, Switch::new(self.plan));
         let sources = Vec::from_iter(plan.stores.iter().map(|it| it.source.clone()));
         loop {
-            switch.look().await?;
-            // After that look, so that a job which has stood still since has no later record.
-            let (time, ends) =
-                (SystemTime::now(), plan.log.decided_ends(&plan.job, &sources).await?);
+            let time = SystemTime::now();
+            let ends = match switch.look().await? {
+                Some(at) => at.ends.clone(),
+                None => plan.log.decided_ends(&plan.job, &sources).await?,
+            };
             try_join_all(self.copiers.iter_mut().map(|it| it.catch_up(&ends, time))).await?;
             self.fill(&plan.log.decided_ends(&plan.job, self.targets).await?).await?;
             match switch.awaited().await? {
@@ -226,10 +227,7 @@ impl Follower<'_> {
     }
 
     async fn fill(&mut self, ends: &Ends) -> Result<(), Error> {
-        let fills = stream::iter(&mut self.children).map(|child| {
-            let end: Offset = ends[&child.place];
-            child.fill(self.plan, end)
-        });
+        let fills = stream::iter(&mut self.children).map(|it| it.fill(self.plan, ends[&it.place]));
         fills.buffer_unordered(SPLIT_COPIERS).try_collect().await
     }
 

@@ -1,24 +1,28 @@
 //! Tells when a split's new job can take over, and then gives it its offsets.
 //!
-//! The job must stand still, with no record between its tasks. Its inputs must have twice the partitions, and each
+//! The job must stand still. Its inputs must have twice the partitions, and each
 //! record that it has left unread must be in the partition that has its key's state from now on. All of that is
 //! read from Kafka, and none of it taken on the operator's word.
 
+use std::collections::BTreeSet;
+use std::pin::pin;
 use std::time::Instant;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rdkafka::TopicPartitionList;
-use tidemark_client::{Error, LogError};
+use tidemark_client::{Error, LogError, Row};
 use tidemark_protocol::Offset;
 use tidemark_protocol::wire::InputOffset;
 
 use super::plan::{SplitPlan, doubled};
-use super::rules::default_partition;
+use super::rules::{child, default_partition, subscription};
 use super::steps::Step;
 use crate::clone::producer::CloneProducer;
 use crate::connection::blocking_calls::{invalid, log_error};
 use crate::connection::group_offsets::{Offsets, add_offset};
 use crate::constants::{MAX_IDLE_CONSUMERS, SPLIT_QUIET_TIME};
+use crate::cut::in_flight::RecordInFlight;
+use crate::cut::pause::TaskLinks;
 use crate::cut::standstill::Standstill;
 use crate::log::kafka_log::{Shared, Topic};
 
@@ -51,12 +55,13 @@ impl<'a> Switch<'a> {
         Self { plan, watched: changelogs.chain(&plan.links).cloned().collect(), still: None }
     }
 
-    pub(super) async fn look(&mut self) -> Result<(), LogError> {
+    /// Where the job is, unless it has a transaction open.
+    pub(super) async fn look(&mut self) -> Result<Option<&Standstill>, LogError> {
         let now = self.plan.log.standstill(&self.plan.job, &self.watched).await?;
         if now.as_ref() != self.still.as_ref().map(|(at, _)| at) {
             self.still = now.map(|at| (at, Instant::now()));
         }
-        Ok(())
+        Ok(self.still.as_ref().map(|(at, _)| at))
     }
 
     /// `None` if the new job can take over where the job stood at the last look.
@@ -83,22 +88,13 @@ impl<'a> Switch<'a> {
         };
         let quiet = self.still.as_ref().filter(|(_, since)| since.elapsed() >= SPLIT_QUIET_TIME);
         let Some((at, _)) = quiet else { return Ok(Some(busy())) };
-        let names = |topics: &[Topic]| topics.iter().map(|it| it.name.clone()).collect();
-        let has_records_in_flight = log.has_unread(names(links), None, &at.offsets).await?;
-        if !has_grown
-            && (has_records_in_flight || log.has_unread(names(inputs), None, &at.offsets).await?)
-        {
+        let names = |topics: &[Topic]| BTreeSet::from_iter(topics.iter().map(|it| it.name.clone()));
+        // Until then nothing is lost if a record in flight turns out to fit no rule.
+        if !has_grown && log.has_unread(&names(links) | &names(inputs), None, &at.offsets).await? {
             return Ok(Some(busy()));
         }
         if log.has_members(job).await? {
             return Ok(Some(Awaited::Stop));
-        }
-        if has_records_in_flight {
-            return Err(invalid(format!(
-                "{job} has left records in its repartition topics, and cannot run since its inputs have \
-                 grown. To give those records up, move its offsets there to the end with \
-                 kafka-consumer-groups, and run this again"
-            )));
         }
         if !small.is_empty() {
             return Ok(Some(Awaited::Growth(small)));
@@ -126,10 +122,50 @@ impl<'a> Switch<'a> {
         let mut step = TopicPartitionList::new();
         Step::Switched.add_to(&mut step, (&inputs[0], 0), first_target)?;
         producer.begin()?;
+        self.divide_in_flight(producer, at).await?;
         producer.send_offsets(new.as_str(), offsets).await?;
         producer.send_offsets(&self.plan.steps_group(), step).await?;
         producer.commit().await?;
         Ok(true)
+    }
+
+    /// There are some only if the inputs have grown before the job had read them.
+    async fn divide_in_flight(
+        &self,
+        producer: &CloneProducer,
+        at: &Standstill,
+    ) -> Result<(), Error> {
+        let SplitPlan { log, job, links, .. } = self.plan;
+        let divide = |row: &Row| {
+            let ((name, parent), mut record) = RecordInFlight::parse(job, row)?;
+            let link = links.iter().find(|it| it.name == name).expect("it was read from there");
+            let child = self.child_of(link, parent, &mut record).ok_or_else(|| {
+                invalid(format!(
+                    "{job} has left records in {name} that do not go by their keys, and cannot run since \
+                     its inputs have grown. To give those records up, move its offsets there to the end \
+                     with kafka-consumer-groups, and run this again"
+                ))
+            })?;
+            Ok(Some(((self.plan.renamed(link), child), record)))
+        };
+        let links = TaskLinks {
+            log: log.clone(),
+            job: job.clone(),
+            topics: links.clone(),
+            can_pause: false,
+        };
+        producer.send_in_flight(pin!(links.records_in_flight(at)), divide).await
+    }
+
+    fn child_of(&self, link: &Topic, parent: u32, record: &mut RecordInFlight) -> Option<u32> {
+        if link.name.to_lowercase().contains("-subscription-registration-") {
+            let reader =
+                self.plan.subtopologies.iter().find(|it| it.inputs.contains(&link.name))?;
+            let value =
+                subscription(record.value.as_ref()?, self.plan.primary_partitions(reader)?)?;
+            record.value = Some(value.into_owned());
+        }
+        record.key.as_ref().map_or(Some(parent), |key| child(key, parent, link.partitions))
     }
 
     /// Both children get their parent's metadata, which has its stream time and what it has emitted.

@@ -147,7 +147,6 @@ final class GrowthTrial implements AutoCloseable {
     input.sendStale();
     if (isInterrupted) {
       startTooEarly();
-      interrupt(split);
       command = cluster.operate(split);
     }
     System.out.print(command.result());
@@ -179,13 +178,13 @@ final class GrowthTrial implements AutoCloseable {
     early.stop();
   }
 
-  /** Kills the command at random times, each up to a second later than the last. */
+  /** Kills the command at random times, which grow, so that each run gets further. */
   private void interrupt(String command) throws Exception {
-    var after = Duration.ZERO;
     for (int kill = 0; kill < options.number("kills", 3); kill++) {
-      after = after.plusMillis(random.nextInt(1000));
+      var after = Duration.ofMillis((1000L + random.nextInt(1000)) << kill);
       var process = cluster.operate(command);
-      Wait.pause(after);
+      long start = System.nanoTime();
+      Wait.until("its time", () -> !process.isAlive() || System.nanoTime() - start > after.toNanos());
       result.count("commands killed", process.isAlive() ? 1 : 0);
       process.kill();
     }

@@ -11,6 +11,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.common.serialization.StringSerializer;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -80,6 +84,84 @@ class SplitTest extends JobsInProcess {
       got.addAll(outputs.get("joins2"));
       assertEquals(expected.stream().sorted().toList(), got.stream().sorted().toList());
     }
+  }
+
+  @Test
+  void aJobWhoseInputsHaveGrownFirstKeepsTheSubscriptionsThatWereInFlight() throws Exception {
+    var isSlow = new AtomicBoolean(true);
+    var slow =
+        Serdes.serdeFrom(
+            new StringSerializer(),
+            (topic, bytes) -> {
+              Wait.pause(Duration.ofMillis(isSlow.get() ? 1000 : 0));
+              return bytes == null ? null : new String(bytes, StandardCharsets.UTF_8);
+            });
+    Shape shape =
+        builder -> {
+          var accounts =
+              builder.<String, String>stream("accounts").toTable(Materialized.with(null, slow));
+          var cards = builder.<String, String>table("cards");
+          return cards.join(accounts, account -> account, (account, risk) -> risk).toStream();
+        };
+    Map<String, Object> settings =
+        Map.of(StreamsConfig.NUM_STREAM_THREADS_CONFIG, 4, "max.poll.records", 1);
+    cluster.create("cards", 2, Map.of());
+    cluster.create("accounts", 2, Map.of());
+    sendEach("accounts", 2, KEYS, "low", 0);
+    try (var job = start("early", shape, settings)) {
+      cluster.awaitAllOf("early", List.of("accounts"));
+      sendEach("cards", 2, 2 * KEYS, number -> "k" + number * 7 % KEYS, 1);
+      cluster.awaitAllOf("early", List.of("cards"));
+    }
+    isSlow.set(false);
+    grow("cards", "accounts");
+    var said = cluster.operate("snapshot create early base").result();
+    assertTrue(said.contains("with the records in flight"), said);
+    cluster.operate("split early base early2").result();
+    try (var job = start("early2", shape, Map.of())) {
+      for (String risk : List.of("low", "high")) {
+        var due = IntStream.range(0, 2 * KEYS).mapToObj(it -> "k" + it + "=" + risk).toList();
+        var lacking = due.stream().filter(it -> !outputs.get("early").contains(it)).toList();
+        assertFalse(lacking.isEmpty());
+        Wait.until("each card's risk", () -> outputs.get("early2").containsAll(lacking));
+        sendEach("accounts", 4, KEYS, "high", 2);
+      }
+    }
+  }
+
+  /** Each partition takes several transactions, and each command is killed after one more. */
+  @Test
+  void aCommandGoesOnInTheMiddleOfAPartition() throws Exception {
+    int keys = 600;
+    String large = "x".repeat(100_000);
+    Shape shape =
+        builder ->
+            builder.<String, String>stream("in.large")
+                .groupByKey()
+                .reduce((all, next) -> all + next, Materialized.as("texts"))
+                .toStream()
+                .mapValues(String::length);
+    cluster.create("in.large", 2, Map.of());
+    sendEach("in.large", 2, keys, large, 0);
+    runUntil("large", shape, Map.of(), keys);
+    assertEquals("", obstacle("large", "base"));
+    grow("in.large");
+    for (int kill = 0; kill < 2; kill++) {
+      var before = stepsOf("large2");
+      var killed = cluster.operate("split large base large2");
+      Wait.until("a step", () -> !stepsOf("large2").equals(before) || !killed.isAlive());
+      killed.kill();
+    }
+    cluster.operate("split large base large2").result();
+    sendEach("in.large", 4, keys, "y", 1);
+    runUntil("large2", shape, Map.of(), 2 * keys);
+    var expected = IntStream.range(0, keys).mapToObj(it -> "k" + it + "=" + (large.length() + 1));
+    assertEquals(expected.sorted().toList(), outputs.get("large2").stream().sorted().toList());
+  }
+
+  private static Map<TopicPartition, OffsetAndMetadata> stepsOf(String job) throws Exception {
+    var steps = cluster.admin.listConsumerGroupOffsets(job + "-tidemark-import");
+    return steps.partitionsToOffsetAndMetadata().get();
   }
 
   @Test
@@ -198,13 +280,18 @@ class SplitTest extends JobsInProcess {
     assertFalse(topics.stream().anyMatch(it -> it.startsWith("halves")), topics::toString);
   }
 
-  /** As a producer would that knows of so many {@code partitions}. */
   private static void sendEach(String topic, int partitions, int keys, String value, int minute) {
+    sendEach(topic, partitions, keys, number -> value, minute);
+  }
+
+  /** As a producer would that knows of so many {@code partitions}. */
+  private static void sendEach(
+      String topic, int partitions, int keys, IntFunction<String> values, int minute) {
     for (int number = 0; number < keys; number++) {
       String key = "k" + number;
       int hash = Utils.toPositive(Utils.murmur2(key.getBytes(StandardCharsets.UTF_8)));
       long time = START_MS + minute * MINUTE_MS;
-      producer.send(new ProducerRecord<>(topic, hash % partitions, time, key, value));
+      producer.send(new ProducerRecord<>(topic, hash % partitions, time, key, values.apply(number)));
     }
     producer.flush();
   }
