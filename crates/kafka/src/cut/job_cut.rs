@@ -105,12 +105,15 @@ impl<'a> StreamsCut<'a> {
     }
 
     async fn complete(mut self, still: Option<&Standstill>) -> Result<Obstacle, LogError> {
+        let ends = still.filter(|_| self.topology.is_transactional).map(|it| it.ends.keys());
+        let watched =
+            BTreeSet::from_iter(ends.into_iter().flatten().map(|(topic, _)| topic.clone()));
         let mut obstacle = self.lacking_store().await?.or_else(|| self.first_commit());
         if obstacle.is_none() {
-            obstacle = self.add_other_inputs().await?;
+            obstacle = self.add_other_inputs(&watched).await?;
         }
         if obstacle.is_none() {
-            obstacle = self.records_between_tasks(still).await?;
+            obstacle = self.records_between_tasks(&watched).await?;
         }
         let advice = match self.topology.declarations {
             0 => {
@@ -165,8 +168,9 @@ impl<'a> StreamsCut<'a> {
         Some(format!("the job began to read a partition of {topic} while it was taken"))
     }
 
-    /// Gives every partition of every input a position, and each that is not internal its topic's id.
-    async fn add_other_inputs(&mut self) -> Result<Obstacle, LogError> {
+    /// Gives every partition of every input a position, and each that is not internal its topic's id. The
+    /// snapshot takes all that is unread in the `watched` topics.
+    async fn add_other_inputs(&mut self, watched: &BTreeSet<String>) -> Result<Obstacle, LogError> {
         let known = BTreeSet::from_iter(cuts(self.parts).flat_map(|it| &it.1.inputs).map(place));
         let internal = self.topology.topics(|it| &it.internal_inputs);
         let (mut others, mut ids) = (Vec::new(), BTreeMap::new());
@@ -181,6 +185,9 @@ impl<'a> StreamsCut<'a> {
             {
                 let position = match self.before.get(&(name.clone(), partition)) {
                     Some(committed) => Some(committed.clone()),
+                    None if watched.contains(&name) => {
+                        Some(InputOffset { topic: name.clone(), partition, ..Default::default() })
+                    }
                     None => self.log.start_if_empty(&topic, partition).await?,
                 };
                 let Some(position) = position else {
@@ -209,12 +216,10 @@ impl<'a> StreamsCut<'a> {
 
     async fn records_between_tasks(
         &self,
-        still: Option<&Standstill>,
+        watched: &BTreeSet<String>,
     ) -> Result<Obstacle, LogError> {
-        let watched = still.filter(|_| self.topology.is_transactional).map(|it| &it.ends);
         for writer in &self.topology.subtopologies {
-            let mut topics = self.topology.inputs_written_by(writer);
-            topics.retain(|it| watched.is_none_or(|ends| !ends.contains_key(&(it.clone(), 0))));
+            let mut topics = &self.topology.inputs_written_by(writer) - watched;
             let Some(link) = topics.first().cloned() else { continue };
             // Without transactions, the next task may have committed a record whose source is not committed.
             if !self.topology.is_transactional {

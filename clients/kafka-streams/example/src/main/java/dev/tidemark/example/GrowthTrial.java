@@ -184,7 +184,8 @@ final class GrowthTrial implements AutoCloseable {
       var after = Duration.ofMillis((1000L + random.nextInt(1000)) << kill);
       var process = cluster.operate(command);
       long start = System.nanoTime();
-      Wait.until("its time", () -> !process.isAlive() || System.nanoTime() - start > after.toNanos());
+      Wait.until(
+          "its time", () -> !process.isAlive() || System.nanoTime() - start > after.toNanos());
       result.count("commands killed", process.isAlive() ? 1 : 0);
       process.kill();
     }
