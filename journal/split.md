@@ -46,6 +46,9 @@ The command has the job drain its repartition topics before it asks for the grow
 But the usual way to meet this problem is to add partitions, and see the job die with records in flight. So the switch divides those too, by their keys, and writes them as a clone does.
 For the same reason an input that has twice its readers' tasks at the snapshot counts as grown. The first version would have asked to double it again.
 
+**That gave a wrong answer,** which the check of the promises found. The switch began each new partition at its first record, on the guess that no job can run once its input has grown.
+One can, if only tasks without stores read that input: 12 of 40 keys were counted 4 times for 3 records. Each committed offset is now kept.
+
 It could have copied only a stopped job's last commit. Instead the changelogs are followed, since each partition then needs only its own snapshot and offset, and the one consistent cut is that of the stopped job.
 
 ## Two wrong guesses in tests

@@ -113,7 +113,9 @@ impl Names {
                     "{job} has read all its input. Stop its producers if they run, and then stop {job}"
                 )
             }
-            Awaited::Standstill => format!("an input has grown, so stop {job} if it runs"),
+            Awaited::Standstill => {
+                format!("the inputs have their partitions, so stop {job} if it runs")
+            }
             Awaited::Growth(topics) => format!(
                 "{job} has stopped, with nothing left to read. If no producer runs, add partitions: {}",
                 list(topics, |(name, count)| format!("{name} needs {count}"))

@@ -4,7 +4,6 @@
 //! record that it has left unread must be in the partition that has its key's state from now on. All of that is
 //! read from Kafka, and none of it taken on the operator's word.
 
-use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Instant;
 
@@ -33,7 +32,7 @@ pub enum Awaited {
     EndOfInput(Vec<(String, u32)>),
     /// Stop the job.
     Stop,
-    /// The same, if it runs. An input has grown, so it can read no more.
+    /// The same, if it runs. All its inputs have grown.
     Standstill,
     /// Add partitions to these topics.
     Growth(Vec<(String, u32)>),
@@ -81,16 +80,17 @@ impl<'a> Switch<'a> {
                 }
             }
         }
-        let has_grown = small.len() < inputs.len();
-        let busy = || match has_grown {
+        let busy = || match small.is_empty() {
             true => Awaited::Standstill,
-            false => Awaited::EndOfInput(inputs.iter().map(wanted).collect()),
+            false => Awaited::EndOfInput(small.clone()),
         };
         let quiet = self.still.as_ref().filter(|(_, since)| since.elapsed() >= SPLIT_QUIET_TIME);
         let Some((at, _)) = quiet else { return Ok(Some(busy())) };
-        let names = |topics: &[Topic]| BTreeSet::from_iter(topics.iter().map(|it| it.name.clone()));
-        // Until then nothing is lost if a record in flight turns out to fit no rule.
-        if !has_grown && log.has_unread(&names(links) | &names(inputs), None, &at.offsets).await? {
+        // Until the inputs grow, nothing is lost if an unread record turns out to fit no rule.
+        let drained = small.iter().map(|it| &it.0).chain(links.iter().map(|it| &it.name));
+        if !small.is_empty()
+            && log.has_unread(drained.cloned().collect(), None, &at.offsets).await?
+        {
             return Ok(Some(busy()));
         }
         if log.has_members(job).await? {
@@ -171,8 +171,11 @@ impl<'a> Switch<'a> {
     /// Both children get their parent's metadata, which has its stream time and what it has emitted.
     async fn new_offsets(&self, committed: &Offsets) -> Result<TopicPartitionList, LogError> {
         let (plan, mut list) = (self.plan, TopicPartitionList::new());
-        let of_parent =
-            |topic: &Topic, index| committed.get(&(topic.name.clone(), index % topic.partitions));
+        // A task without a store may have read a new partition already.
+        let of_parent = |topic: &Topic, index| {
+            let own = |index| committed.get(&(topic.name.clone(), index));
+            own(index).or(own(index % topic.partitions))
+        };
         let mut add = |name: &str, index: u32, offset, parent: Option<&InputOffset>| {
             let metadata = parent.map_or("", |it| &it.metadata);
             add_offset(&mut list, (name, index.cast_signed()), offset, metadata).map_err(log_error)
@@ -185,8 +188,7 @@ impl<'a> Switch<'a> {
         for input in &plan.inputs {
             let check = |index| {
                 let (topic, read) = (doubled(input), committed.get(&(input.name.clone(), index)));
-                // An instance that has met the new partitions has no state for them.
-                let read = read.filter(|_| index < input.partitions).map(|it| Offset(it.offset));
+                let read = read.map(|it| Offset(it.offset));
                 plan.log.call(move |shared| shared.first_unread(&topic, index, read))
             };
             let firsts =

@@ -26,6 +26,7 @@ import org.apache.kafka.streams.StreamsConfig.InternalConfig;
 import org.apache.kafka.streams.kstream.EmitStrategy;
 import org.apache.kafka.streams.kstream.JoinWindows;
 import org.apache.kafka.streams.kstream.Materialized;
+import org.apache.kafka.streams.kstream.Repartitioned;
 import org.apache.kafka.streams.kstream.TimeWindows;
 import org.junit.jupiter.api.Test;
 
@@ -127,6 +128,37 @@ class SplitTest extends JobsInProcess {
         sendEach("accounts", 4, KEYS, "high", 2);
       }
     }
+  }
+
+  @Test
+  void whatAJobHasReadFromTheNewPartitionsIsNotReadAgain() throws Exception {
+    IntFunction<Shape> withLinkOf =
+        partitions ->
+            builder ->
+                builder.stream("in.sturdy")
+                    .repartition(Repartitioned.numberOfPartitions(partitions))
+                    .groupByKey()
+                    .count(Materialized.as("counts"))
+                    .toStream();
+    startCounting("sturdy", withLinkOf.apply(2), Map.of()).close();
+    grow("in.sturdy");
+    sendEach("in.sturdy", 4, KEYS, "", 1);
+    try (var job = start("sturdy", withLinkOf.apply(2), Map.of())) {
+      cluster.awaitAllOf("sturdy", List.of("in.sturdy"));
+      Wait.until("both counts", () -> outputs.get("sturdy").size() >= 2 * KEYS);
+    }
+    cluster.operate("split sturdy base sturdy2").result();
+    var offsets = cluster.committedOffsets("sturdy2");
+    cluster
+        .ends("in.sturdy")
+        .forEach(
+            (index, end) -> assertEquals(end, offsets.get(new TopicPartition("in.sturdy", index))));
+    sendEach("in.sturdy", 4, KEYS, "", 2);
+    try (var job = start("sturdy2", withLinkOf.apply(4), Map.of())) {
+      var due = IntStream.range(0, KEYS).mapToObj(key -> "k" + key + "=3").toList();
+      Wait.until("the third counts", () -> outputs.get("sturdy2").containsAll(due));
+    }
+    assertFalse(outputs.get("sturdy2").stream().anyMatch(it -> it.endsWith("=4")));
   }
 
   /** Each partition takes several transactions, and each command is killed after one more. */
