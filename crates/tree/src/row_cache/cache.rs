@@ -13,7 +13,8 @@ use tokio::sync::Notify;
 
 use super::eviction::{RowCaches, evict_oldest};
 use super::span::{Key, KnownRange};
-use super::span_table::{LruTier, SpanTable, TierBytes};
+use super::span_table::SpanTable;
+use super::usage::{LruTier, TierBytes};
 use crate::constants::VERIFIED_CACHE_BYTES;
 use crate::format::{FlushId, SstId};
 use crate::resources::WarmUp;
@@ -58,7 +59,7 @@ struct Misses {
     /// since. It rises only while the cache is cold.
     cold_lookups: u64,
     missed_at: Instant,
-    /// The highest [`Usage::newest_rows`](super::image::Usage::newest_rows) of those within a prefix.
+    /// The highest [`Usage::newest_rows`](super::usage::Usage::newest_rows) of those within a prefix.
     newest_rows: u8,
     prefilled_at: Option<Instant>,
     /// The last range that missed, with what was read ahead of it.

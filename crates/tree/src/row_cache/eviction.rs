@@ -14,9 +14,8 @@ use tidemark_protocol::{Name, PartitionId};
 use tokio::sync::Notify;
 
 use super::cache::RowCache;
-use super::image::Usage;
 use super::span::Key;
-use super::span_table::{LruTier, TierBytes, age_class};
+use super::usage::{LruTier, TierBytes, Usage, age_class};
 use crate::constants::STARVED_FOR;
 use crate::resources::{MemoryBudget, Purpose, WeakRegistry};
 

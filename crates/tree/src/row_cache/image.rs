@@ -12,8 +12,10 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 
 use bytes::Bytes;
+use tidemark_protocol::{Direction, KeyRange};
 
 use super::span::{Key, MALFORMED, Span, is_below};
+use super::usage::Usage;
 use crate::error::Problem;
 
 /// A larger page has one slot. A change moves half of this, which takes about as long as a cache miss or two.
@@ -22,17 +24,6 @@ const USAGE_AT: usize = 4;
 const HEADER_BYTES: usize = USAGE_AT + 6 + 4;
 /// The free end of a page comes to about this part of its slots.
 const SLACK_PART: u64 = 8;
-
-/// How a span has been used.
-#[derive(Clone, Copy)]
-pub struct Usage {
-    /// By [`SpanTable::now`](super::span_table::SpanTable::now).
-    pub used_at: u32,
-    pub uses: u8,
-    /// The limit of the reads of it, if they go in reverse, or else 0. Beyond this many rows, each
-    /// that is appended pushes out the lowest. Otherwise a key's history would stay for good.
-    pub newest_rows: u8,
-}
 
 impl Usage {
     fn to_bytes(self) -> [u8; 6] {
@@ -186,6 +177,42 @@ impl Image {
         self.below(Included(key)).next().filter(|slot| is_below(key, slot.span.end()))
     }
 
+    /// Shows `fills` the spans of `range` until it has enough, and says whether it had. `None` at a gap.
+    pub fn walk(
+        &self,
+        range: &KeyRange,
+        direction: Direction,
+        mut fills: impl FnMut(Span<&[u8]>) -> bool,
+    ) -> Option<bool> {
+        let (start, end) = (&range.start[..], range.end.as_deref());
+        Some(match direction {
+            Direction::Forward => {
+                let mut reached = self.slot_of(start)?.start;
+                let mut rest = self.from(reached);
+                loop {
+                    let Slot { span, .. } = rest.next().filter(|slot| slot.start == reached)?;
+                    match (fills(span), span.end().filter(|to| is_below(to, end))) {
+                        (false, Some(to)) => reached = to,
+                        (is_full, _) => break is_full,
+                    }
+                }
+            }
+            Direction::Reverse => {
+                let (mut rest, mut reached) = (self.below(below(end)), end);
+                loop {
+                    let Slot { start: from, span, .. } = rest.next()?;
+                    if span.end().is_some_and(|to| is_below(to, reached)) {
+                        return None;
+                    }
+                    match fills(span) {
+                        false if from > start => reached = Some(from),
+                        is_full => break is_full,
+                    }
+                }
+            }
+        })
+    }
+
     /// Gives `change` the slots that start below `bound`, the highest first, for as long as it returns a usage for them.
     pub fn change_usage(
         &mut self,
@@ -315,6 +342,10 @@ impl Image {
     fn page_of(&self, key: &[u8]) -> Option<(&Key, &Page)> {
         self.pages.range::<[u8], _>((Unbounded, Included(key))).next_back()
     }
+}
+
+pub fn below(end: Option<&[u8]>) -> Bound<&[u8]> {
+    end.map_or(Unbounded, Excluded)
 }
 
 #[cfg(test)]

@@ -20,6 +20,7 @@ mod prefill;
 mod saved_image;
 mod span;
 mod span_table;
+mod usage;
 mod version_with_cache;
 mod written_rows;
 

@@ -14,9 +14,9 @@ use tidemark_protocol::{Generation, Record};
 
 use super::cache::RowCache;
 use super::catch_up::{changes_in, in_memory, read_in_order, sort_bytes};
-use super::image::Usage;
 use super::span::Key;
-use super::span_table::{Keep, LruTier, SpanTable};
+use super::span_table::{Keep, SpanTable};
+use super::usage::{LruTier, Usage};
 use super::version_with_cache::SuperVersion;
 use crate::config::{Config, Warmth};
 use crate::constants::MAX_MERGING_FLUSH_BYTES;

@@ -3,50 +3,28 @@
 //! Spans do not overlap, and a read goes on from one to the next where they touch. A single row is
 //! a span too, so no row is kept twice.
 
-use std::ops::Bound::{self, Excluded, Included, Unbounded};
+use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tidemark_env::Instant;
 use tidemark_protocol::{Direction, KeyRange, Page, Record, Timestamp, lay_over};
 
-use super::image::{Image, Slot, Usage};
+use super::image::{Image, Slot, below};
 use super::span::{Key, KnownRange, Span, is_below, just_after};
+use super::usage::{LruTier, Origin, TableSizes, UNKNOWN_LIMIT, Usage, age_class};
 use crate::error::Problem;
 use crate::format::{Entry, FlushId, PageBuilder};
 
 /// A span of several rows is no larger. It is searched row by row, and copied whole by each flush
 /// that changes it.
 const MAX_SPAN_BYTES: usize = 8 << 10;
-/// A span moves to the protected tier once it has been read or rewritten this often.
-const USES_TO_PROTECT: u8 = 2;
-/// In place of [`Usage::newest_rows`], for a prefix that has only been appended to.
-pub const UNKNOWN_LIMIT: u8 = u8::MAX;
-/// It keeps this many rows.
+/// A prefix of [`UNKNOWN_LIMIT`] keeps this many rows.
 const GUESSED_LIMIT: usize = 16;
-/// Eviction tells ages apart by this many bits after their first, so to within 3%.
-const AGE_CLASS_BITS: u32 = 5;
 /// Bounds the time for which eviction locks a table, and so blocks its reads.
 const SPANS_PER_LOCK: usize = 256;
 /// The same for repacking.
 const PAGES_PER_LOCK: usize = 32;
-
-/// Far more rows are written than are read again. So what is unused displaces little that has been
-/// used once, and neither displaces what is protected.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum LruTier {
-    Unused,
-    Probation,
-    Protected,
-}
-
-/// How a span came to be known. The number is how many uses that counts for.
-#[derive(Clone, Copy)]
-pub enum Origin {
-    Write = 0,
-    Read = 1,
-    Hot = USES_TO_PROTECT as isize,
-}
 
 /// How much of what is written a table keeps.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,70 +55,10 @@ impl FlushPeriod {
     }
 }
 
-impl Usage {
-    pub fn tier(self) -> LruTier {
-        match self.uses {
-            0 => LruTier::Unused,
-            USES_TO_PROTECT.. => LruTier::Protected,
-            _ => LruTier::Probation,
-        }
-    }
-
-    fn add_use(&mut self, now: u32) {
-        (self.uses, self.used_at) = (self.uses.saturating_add(1), now);
-    }
-}
-
 /// A span that has been taken out of the image.
 struct Taken {
     span: Span,
     usage: Usage,
-}
-
-/// Rises with `age`, by its logarithm.
-pub fn age_class(age: u32) -> usize {
-    let shift = age.checked_ilog2().unwrap_or(0).saturating_sub(AGE_CLASS_BITS);
-    ((shift << AGE_CLASS_BITS) + (age >> shift)) as usize
-}
-
-/// In the order of [`LruTier`].
-pub type TierBytes = [u64; 3];
-
-#[derive(Default)]
-pub struct TableSizes {
-    pub tier_bytes: TierBytes,
-    /// How much has been protected since this was last reset.
-    pub newly_protected_bytes: u64,
-    /// How much was protected when the hot set was last saved or loaded.
-    pub saved_bytes: u64,
-}
-
-impl TableSizes {
-    pub fn all_bytes(&self) -> u64 {
-        self.tier_bytes.iter().sum()
-    }
-
-    pub fn protected_bytes(&self) -> u64 {
-        self.tier_bytes[LruTier::Protected as usize]
-    }
-
-    fn add(&mut self, slot: Slot<'_>) {
-        self.tier_bytes[slot.usage.tier() as usize] += slot.size_bytes();
-    }
-
-    /// Returns the usage that `slot` has after one more use.
-    fn add_use(&mut self, slot: Slot<'_>, now: u32) -> Usage {
-        let (mut usage, size_bytes) = (slot.usage, slot.size_bytes());
-        usage.add_use(now);
-        if usage.tier() != slot.usage.tier() {
-            self.tier_bytes[slot.usage.tier() as usize] -= size_bytes;
-            self.tier_bytes[usage.tier() as usize] += size_bytes;
-            if usage.tier() == LruTier::Protected {
-                self.newly_protected_bytes += size_bytes;
-            }
-        }
-        usage
-    }
 }
 
 #[derive(Default)]
@@ -187,7 +105,9 @@ impl SpanTable {
         drop(rows);
         if is_alone {
             let (sizes, mut now) = (&mut self.sizes, Some(self.now));
-            self.image.change_usage(Included(key), |slot| Some(sizes.add_use(slot, now.take()?)));
+            self.image.change_usage(Included(key), |slot| {
+                Some(sizes.add_use(slot.usage, slot.size_bytes(), now.take()?))
+            });
         } else if has_row {
             self.note_read((key, Some(&just_after(key))), 0);
         }
@@ -209,46 +129,10 @@ impl SpanTable {
             let mut rows = direction.arrange(rows.iter());
             rows.any(|row| page.push(row.key, row.value.unwrap_or_default(), row.timestamp))
         };
-        match self.walk(range, direction, fills) {
+        match self.image.walk(range, direction, fills) {
             Some(more) => Ok(page.finish(more)),
             None => Err(page.finish(true)),
         }
-    }
-
-    /// Shows `fills` the spans of `range` until it has enough, and says whether it had. `None` at a gap.
-    fn walk(
-        &self,
-        range: &KeyRange,
-        direction: Direction,
-        mut fills: impl FnMut(Span<&[u8]>) -> bool,
-    ) -> Option<bool> {
-        let (start, end) = (&range.start[..], range.end.as_deref());
-        Some(match direction {
-            Direction::Forward => {
-                let mut reached = self.image.slot_of(start)?.start;
-                let mut rest = self.image.from(reached);
-                loop {
-                    let Slot { span, .. } = rest.next().filter(|slot| slot.start == reached)?;
-                    match (fills(span), span.end().filter(|to| is_below(to, end))) {
-                        (false, Some(to)) => reached = to,
-                        (is_full, _) => break is_full,
-                    }
-                }
-            }
-            Direction::Reverse => {
-                let (mut rest, mut reached) = (self.image.below(below(end)), end);
-                loop {
-                    let Slot { start: from, span, .. } = rest.next()?;
-                    if span.end().is_some_and(|to| is_below(to, reached)) {
-                        return None;
-                    }
-                    match fills(span) {
-                        false if from > start => reached = Some(from),
-                        is_full => break is_full,
-                    }
-                }
-            }
-        })
     }
 
     /// Counts a read from `start` to `end` as a use of the rows there. They get spans of their own,
@@ -258,7 +142,8 @@ impl SpanTable {
         end.inspect(|end| self.split_at(end, false));
         let (sizes, now) = (&mut self.sizes, self.now);
         self.image.change_usage(below(end), |slot| {
-            let mut usage = is_below(start, slot.span.end()).then(|| sizes.add_use(slot, now))?;
+            let mut usage = is_below(start, slot.span.end())
+                .then(|| sizes.add_use(slot.usage, slot.size_bytes(), now))?;
             // A read that only looks beyond the last row has no need of the lower ones.
             if newest_rows > 0
                 || usage.newest_rows > 0 && slot.span.rows().iter().any(|row| row.key >= start)
@@ -421,7 +306,7 @@ impl SpanTable {
         let mut rest = self.image.from(from);
         for slot in rest.by_ref().take(SPANS_PER_LOCK) {
             if takes(slot.usage, slot.size_bytes()) {
-                copy.sizes.add(slot);
+                copy.sizes.add(slot.usage, slot.size_bytes());
                 copy.image.insert(slot);
             }
             if copy.sizes.all_bytes() >= max_bytes {
@@ -454,7 +339,7 @@ impl SpanTable {
 
     /// Adds a stored page above all its spans.
     pub fn push_page(&mut self, page: &[u8]) -> Result<(), Problem> {
-        self.image.push_page(page, self.now, |slot| self.sizes.add(slot))
+        self.image.push_page(page, self.now, |slot| self.sizes.add(slot.usage, slot.size_bytes()))
     }
 
     /// Whether changes have left its pages so empty that they are worth [repacking](SpanTable::repack).
@@ -569,7 +454,7 @@ impl SpanTable {
     fn insert(&mut self, start: &[u8], Taken { span, usage }: Taken) {
         let span = if self.packs && usage.uses > 0 { span.packed() } else { span };
         let slot = Slot { start, span: span.borrowed(), usage };
-        self.sizes.add(slot);
+        self.sizes.add(slot.usage, slot.size_bytes());
         self.image.insert(slot);
     }
 
@@ -585,10 +470,6 @@ impl SpanTable {
         self.sizes.tier_bytes[slot.usage.tier() as usize] -= slot.size_bytes();
         self.image.remove(start);
     }
-}
-
-fn below(end: Option<&[u8]>) -> Bound<&[u8]> {
-    end.map_or(Unbounded, Excluded)
 }
 
 /// Of two that touch, at most one has rows. Its usage is the one that counts.

@@ -5,7 +5,8 @@ use tidemark_protocol::{Direction, KeyRange, Page, QueryRef, RangeRef, Record};
 
 use super::cache::RowCache;
 use super::span::{Key, just_after};
-use super::span_table::{Origin, UNKNOWN_LIMIT, record};
+use super::span_table::record;
+use super::usage::{Origin, UNKNOWN_LIMIT};
 use crate::constants::MAX_CACHED_PAGE_ROWS;
 use crate::format::{Entry, PageBuilder};
 use crate::sst::TableSlot;
@@ -156,7 +157,7 @@ fn covered<'a>(
     }
 }
 
-/// [`Usage::newest_rows`](super::image::Usage::newest_rows) for a read.
+/// [`Usage::newest_rows`](super::usage::Usage::newest_rows) for a read.
 fn newest_rows(direction: Direction, max_rows: usize) -> u8 {
     let limit = u8::try_from(max_rows).ok().filter(|&limit| limit != UNKNOWN_LIMIT);
     limit.filter(|_| direction == Direction::Reverse).unwrap_or(0)
