@@ -11,4 +11,4 @@ The queue granted two later files before an earlier one, and then had no room fo
 
 **Wrong guesses.** A pinned view, a manifest that a replica was loading, and a delay of refusals whose timing had brought the seed out. To revert that delay made the seed pass, and would have hidden the bug.
 
-**Test.** That seed failed without the fix. There is no directed test.
+**Test.** That seed failed without the fix. **Later** `later_files_do_not_take_the_room_that_an_earlier_one_is_slow_to_get` was added, in which the first file is slow to get its room.

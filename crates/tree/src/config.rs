@@ -15,6 +15,7 @@ pub struct Config {
     /// buffers.
     pub file_bytes: usize,
     /// If the node commits in bundles, a file of up to this size is a piece of one. A read fetches a whole piece.
+    /// Without a disk cache it is at most 32 KiB.
     pub piece_bytes: usize,
     /// A block is closed once it is this large, before compression.
     pub block_bytes: usize,

@@ -26,7 +26,7 @@ use crate::row_cache::{RowCaches, row_eviction_loop};
 use crate::sst::{OpenSsts, PartitionIo, index_eviction_loop};
 use crate::tree::Tree;
 use crate::tree_inner::TreeInner;
-use crate::warm::{FillBudget, Lane, Lanes, Warmers, prefill_loop, refill_loop};
+use crate::warm::{FillBudget, Lane, Lanes, Warmers, prefill_loop, refill_loop, turn_loop};
 
 /// What all trees of a node share: storage, caches and budgets. Cheap to clone.
 #[derive(Clone)]
@@ -78,7 +78,10 @@ impl Forest {
         let refill = refill_loop(env.clone(), Arc::downgrade(&resources), warmers.clone());
         let prefill =
             prefill_loop(env.clone(), row_caches.clone(), replicas.clone(), config.gets_per_s);
+        let turns =
+            turn_loop(env.clone(), row_caches.clone(), replicas.clone(), resources.gets.interval());
         let mut tasks = vec![
+            env.spawn_on(Pool::Flush, turns),
             env.spawn_on(Pool::Flush, row_eviction_loop(row_caches.clone())),
             env.spawn_on(Pool::Flush, evict_indexes),
             env.spawn_on(Pool::Flush, refill),

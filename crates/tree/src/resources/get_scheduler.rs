@@ -30,7 +30,7 @@ const MAX_GET_QUEUE_S: usize = 5;
 const BACKGROUND_QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Flushes that memory forces may come at this part of the rate of GETs, and at the second while reads
 /// are short of those. Each takes a GET or two when it is merged, however small it is.
-const FLUSH_GETS_PARTS: (u32, u32) = (2, 4);
+const FLUSH_GETS_PARTS: (u32, u32) = (3, 4);
 /// They may be this far ahead of that rate.
 const FLUSH_BURST: Duration = Duration::from_millis(250);
 

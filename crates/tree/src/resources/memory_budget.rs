@@ -133,6 +133,8 @@ pub struct MemoryBudget {
     lasting_room_bytes: AtomicU64,
     /// What the caches held at the last fit.
     evictable_bytes: AtomicU64,
+    /// The rows' part of that.
+    fitted_row_bytes: AtomicU64,
     used_bytes: [AtomicU64; 7],
     /// For each [`Class`].
     granted_bytes: Mutex<[u64; 5]>,
@@ -177,6 +179,7 @@ impl MemoryBudget {
             offered_bytes: u64::MAX.into(),
             lasting_room_bytes: AtomicU64::default(),
             evictable_bytes: AtomicU64::default(),
+            fitted_row_bytes: AtomicU64::default(),
             used_bytes: Default::default(),
             granted_bytes: Mutex::default(),
             cache_bytes: budget_bytes.into(),
@@ -301,6 +304,7 @@ impl MemoryBudget {
         let spare_bytes = self.ledger.free_bytes() - self.ledger.reserve_bytes() as i64;
         let block_bytes = self.blocks.weight();
         self.evictable_bytes.store(block_bytes + self.row_bytes(), Relaxed);
+        self.fitted_row_bytes.store(self.row_bytes(), Relaxed);
         let used_bytes = self.all_used_bytes() + block_bytes;
         self.offered_bytes.store(used_bytes.saturating_add_signed(spare_bytes), Relaxed);
         let lasting_bytes = self.lasting_room_bytes.load(Relaxed);
@@ -401,7 +405,9 @@ impl MemoryBudget {
         // Work that cannot wait may have overdrawn the ledger. Only what it has allocated counts: jobs that
         // wait for GETs hold their grants for long, and never all fill them at once.
         let unallocated_bytes = self.ledger.free_bytes() + self.ledger.promised_bytes();
-        let most_bytes = self.row_bytes().saturating_add_signed(unallocated_bytes);
+        // The ledger knows of no eviction since it was measured.
+        let most_bytes =
+            self.fitted_row_bytes.load(Relaxed).saturating_add_signed(unallocated_bytes);
         if self.has_disk { 0 } else { dear_bytes.min(most_bytes) }
     }
 

@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 use super::eviction::{RowCaches, evict_oldest};
 use super::span::{Key, KnownRange};
 use super::span_table::SpanTable;
+use super::turns::Residence;
 use super::usage::{LruTier, TierBytes};
 use crate::constants::VERIFIED_CACHE_BYTES;
 use crate::format::{FlushId, SstId};
@@ -38,10 +39,7 @@ pub struct RowCache {
     /// Held by whoever advances the table to another flush. It names the hot set that this replica
     /// has loaded, saved or given up on.
     pub(super) catch_up_lock: tokio::sync::Mutex<Option<SstId>>,
-    /// Not 0 if it has loaded an image whole. The later that was, the higher it is.
-    pub(super) loaded_as: AtomicU64,
-    /// Its image is in object storage, and there has been no room for it.
-    pub(super) awaits_room: AtomicBool,
+    pub(super) residence: Mutex<Residence>,
     pub warm_up: Arc<WarmUp>,
     has_pages: AtomicBool,
     misses: Mutex<Misses>,
@@ -77,8 +75,7 @@ impl RowCache {
             table: Mutex::default(),
             is_empty: true.into(),
             catch_up_lock: tokio::sync::Mutex::default(),
-            loaded_as: AtomicU64::default(),
-            awaits_room: AtomicBool::default(),
+            residence: Mutex::default(),
             warm_up: Arc::default(),
             has_pages: AtomicBool::default(),
             misses: Mutex::default(),
@@ -122,7 +119,9 @@ impl RowCache {
     /// Beside a disk cache, misses bring their chunks there instead. One that only waits for the table to
     /// reach a flush says nothing of what that lacks.
     pub(super) fn note_miss(&self, newest_rows: u8, is_first_load: bool) {
-        if !self.all.has_disk && !self.warm_up.is_filling() {
+        if self.warm_up.awaits_turn() {
+            self.ask_for_turn();
+        } else if !self.all.has_disk && !self.warm_up.is_filling() {
             let mut misses = self.misses.lock();
             // Lookups that filters answer are not among the hits, so time forgives too.
             let now = self.io.resources.env.now();
@@ -263,23 +262,8 @@ impl RowCache {
     pub fn cool(&self, flush_id: FlushId) {
         if let Ok(mut hot_set) = self.catch_up_lock.try_lock() {
             *hot_set = None;
-            self.awaits_room.store(false, Relaxed);
+            *self.residence.lock() = Residence::Pinned;
             self.start_over(flush_id);
-        }
-    }
-
-    /// Whether its image is in object storage, and there has been no room for it.
-    pub fn awaits_room(&self) -> bool {
-        self.awaits_room.load(Relaxed)
-    }
-
-    /// Gives up its whole image until there is room for it again, unless that is being changed.
-    pub(super) fn evict_image(&self) {
-        if let Ok(mut hot_set) = self.catch_up_lock.try_lock() {
-            *hot_set = None;
-            self.loaded_as.store(0, Relaxed);
-            self.awaits_room.store(true, Relaxed);
-            self.start_over(self.with_table(|table| table.target));
         }
     }
 
@@ -317,6 +301,7 @@ impl RowCache {
             self.is_empty.store(table.sizes.all_bytes() == 0, Relaxed);
         }
         if table.sizes.newly_protected_bytes > protected_before {
+            self.all.turns.note_protected(table.sizes.newly_protected_bytes - protected_before);
             self.changed.notify_one();
         }
         result

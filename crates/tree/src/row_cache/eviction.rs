@@ -15,8 +15,8 @@ use tokio::sync::Notify;
 
 use super::cache::RowCache;
 use super::span::Key;
+use super::turns::{Turns, evict_images};
 use super::usage::{LruTier, TierBytes, Usage, age_class};
-use crate::constants::STARVED_FOR;
 use crate::resources::{MemoryBudget, Purpose, WeakRegistry};
 
 /// Spans that have been read are compressed once all take this part of the budget.
@@ -49,6 +49,7 @@ pub struct RowCaches {
     pub(super) has_disk: bool,
     /// A read has gone to object storage.
     pub missed: Notify,
+    pub turns: Turns,
     entered_bytes: AtomicU64,
     tick_shift: u32,
     /// Two passes at once would each evict the whole excess.
@@ -63,6 +64,7 @@ impl RowCaches {
             caches: WeakRegistry::default(),
             has_disk,
             missed: Notify::new(),
+            turns: Turns::default(),
             entered_bytes: 0.into(),
             tick_shift,
             evicting: tokio::sync::Mutex::default(),
@@ -75,10 +77,6 @@ impl RowCaches {
 
     pub(super) fn now(&self) -> u32 {
         (self.entered_bytes.load(Relaxed) >> self.tick_shift) as u32
-    }
-
-    pub(super) fn has_room(&self) -> bool {
-        self.size_bytes() < self.memory.row_room_bytes()
     }
 
     /// Whether eviction has fallen so far behind that not even what has cost GETs may enter.
@@ -169,29 +167,24 @@ impl RowCaches {
         if !self.is_crowded() {
             return;
         }
-        self.evict_images();
+        const PROTECTED: usize = LruTier::Protected as usize;
         let caches = self.caches.all().into_iter().filter(|cache| !cache.is_empty());
-        let (served, standbys) = caches.partition(|cache| cache.io.stats.demand.is_served());
-        let left_bytes = self.fit(served, self.limits(self.used_bytes(), 2)).await;
+        let (served, standbys): (Vec<_>, _) = caches.partition(|it| it.io.stats.demand.is_served());
+        let protected_bytes =
+            || served.iter().map(|it| it.with_table(|it| it.sizes.protected_bytes())).sum::<u64>();
+        let [most, mut limits] = [1, 2].map(|slacks| self.limits(self.used_bytes(), slacks));
+        let excess = |limits: TierBytes| protected_bytes().saturating_sub(limits[PROTECTED]);
+        let row_bytes = excess(limits);
+        let keeps_rows = row_bytes == 0
+            || !self.turns.may_evict_rows(row_bytes) && evict_images(&served, excess(most));
+        limits = self.limits(self.used_bytes(), 2);
+        let standby_bytes = limits[PROTECTED].saturating_sub(protected_bytes());
+        if keeps_rows {
+            limits[PROTECTED] = u64::MAX;
+        }
+        let mut left_bytes = self.fit(served, limits).await;
+        left_bytes[PROTECTED] = standby_bytes;
         self.fit(standbys, left_bytes).await;
-    }
-
-    /// While GETs are scarce, a few rows from every tree would stall every task. So protected rows go as
-    /// whole images, the last loaded first.
-    fn evict_images(&self) {
-        let is_short = || {
-            let held = self.used_bytes();
-            self.limits(held, 1)[LruTier::Protected as usize] < held[LruTier::Protected as usize]
-        };
-        let mut caches = if is_short() { self.caches.all() } else { Vec::new() };
-        caches.retain(|cache| {
-            let gets = &cache.io.resources.gets;
-            cache.loaded_as.load(Relaxed) > 0
-                && (gets.is_scarce() || gets.has_starved_reads(STARVED_FOR))
-        });
-        caches
-            .sort_by_cached_key(|it| (!it.io.stats.demand.is_served(), it.loaded_as.load(Relaxed)));
-        caches.iter().rev().take_while(|_| is_short()).for_each(|cache| cache.evict_image());
     }
 
     /// Evicts from `caches` until they are within `limits`, and returns what they leave of those.

@@ -23,7 +23,7 @@ const PAGE_BYTES: usize = 16 << 10;
 const USAGE_AT: usize = 4;
 const HEADER_BYTES: usize = USAGE_AT + 6 + 4;
 /// The free end of a page comes to about this part of its slots.
-const SLACK_PART: u64 = 8;
+const SLACK_PART: u64 = 16;
 
 impl Usage {
     fn to_bytes(self) -> [u8; 6] {
@@ -98,14 +98,23 @@ impl Page {
     }
 
     fn insert(&mut self, index: usize, slot: Slot<'_>) {
-        let (at, size_bytes, old_bytes) =
-            (self.offset(index), slot.packed_bytes(), self.bytes.len());
-        let new_bytes = old_bytes + size_bytes;
-        let capacity =
-            if new_bytes > PAGE_BYTES { new_bytes } else { new_bytes.next_power_of_two() };
-        self.bytes.reserve_exact(capacity - old_bytes);
-        self.bytes.resize(new_bytes, 0);
-        self.bytes.copy_within(at..old_bytes, at + size_bytes);
+        self.offsets.insert(index, self.offset(index) as u16);
+        self.overwrite(index, 0, slot);
+    }
+
+    /// Puts `slot` in place of the `old_bytes` at `index`.
+    fn overwrite(&mut self, index: usize, old_bytes: usize, slot: Slot<'_>) {
+        let (at, size_bytes, end) = (self.offset(index), slot.packed_bytes(), self.bytes.len());
+        if size_bytes != old_bytes {
+            let new_end = end + size_bytes - old_bytes;
+            let capacity = if new_end > PAGE_BYTES { new_end } else { new_end.next_power_of_two() };
+            self.bytes.reserve_exact(capacity.saturating_sub(end));
+            self.bytes.resize(new_end.max(end), 0);
+            self.bytes.copy_within(at + old_bytes..end, at + size_bytes);
+            self.bytes.truncate(new_end);
+            let shift = |it: &mut u16| *it = (usize::from(*it) + size_bytes - old_bytes) as u16;
+            self.offsets[index + 1..].iter_mut().for_each(shift);
+        }
         let lengths = [size_bytes, slot.start.len()].map(|it| (it as u32).to_le_bytes());
         let mut rest = &mut self.bytes[at..];
         for field in
@@ -113,8 +122,6 @@ impl Page {
         {
             rest.split_off_mut(..field.len()).expect("it has room").copy_from_slice(field);
         }
-        self.offsets[index..].iter_mut().for_each(|offset| *offset += size_bytes as u16);
-        self.offsets.insert(index, at as u16);
     }
 
     fn remove(&mut self, index: usize) {
@@ -257,6 +264,22 @@ impl Image {
         [own, upper].into_iter().for_each(|page| self.add(page));
     }
 
+    /// Puts `slot` in place of the one at `start`, within whose bounds it lies.
+    pub fn replace(&mut self, start: &[u8], slot: Slot<'_>) {
+        let pages = self.pages.range_mut::<[u8], _>((Unbounded, Included(start)));
+        let (_, page) = pages.into_iter().next_back().expect("a span starts there");
+        let index = page.count(Excluded(start));
+        let old_bytes = page.offset(index + 1) - page.offset(index);
+        // The next page's key may lie within the last slot.
+        let stays_in_page = slot.start == start || index + 1 < page.offsets.len();
+        let new_bytes = page.bytes.len() + slot.packed_bytes() - old_bytes;
+        if stays_in_page && page.bytes.len().max(new_bytes) <= PAGE_BYTES {
+            return page.overwrite(index, old_bytes, slot);
+        }
+        self.remove(start);
+        self.insert(slot);
+    }
+
     pub fn remove(&mut self, start: &[u8]) {
         let pages = self.pages.range_mut::<[u8], _>((Unbounded, Included(start)));
         let (key, page) = pages.into_iter().next_back().expect("a span starts there");
@@ -367,7 +390,8 @@ mod tests {
         let (mut image, mut model) = (Image::default(), BTreeMap::new());
         for _ in 0..1000 {
             let key = rng.u16(..300).to_be_bytes();
-            if model.remove(&key[..]).is_some() {
+            let was_there = model.remove(&key[..]).is_some();
+            if was_there && rng.bool() {
                 image.remove(&key);
             } else {
                 let most_bytes = if rng.u8(..20) == 0 { 5 * PAGE_BYTES } else { 2000 };
@@ -375,7 +399,12 @@ mod tests {
                 let row = Record { key: &key, value: Some(&value), timestamp: Timestamp(1) };
                 let span = Span::new(Some(&just_after(&key)), &[row]);
                 let usage = Usage { used_at: 0, uses: 2, newest_rows: 0 };
-                image.insert(Slot { start: &key, span: span.borrowed(), usage });
+                let slot = Slot { start: &key, span: span.borrowed(), usage };
+                if was_there {
+                    image.replace(&key, slot)
+                } else {
+                    image.insert(slot)
+                }
                 model.insert(key.to_vec(), span.borrowed().bytes().to_vec());
             }
             if rng.u8(..20) == 0 {
@@ -387,7 +416,7 @@ mod tests {
     }
 
     #[test]
-    fn an_image_agrees_with_a_map_through_inserts_removals_and_repacking() {
+    fn an_image_agrees_with_a_map_through_inserts_changes_removals_and_repacking() {
         for seed in 0..10 {
             let image = random_image(&mut fastrand::Rng::with_seed(seed), |image, model, key| {
                 let start = |slot: Slot<'_>| slot.start.to_vec();

@@ -9,7 +9,7 @@
 //! and that reads keep missing, gets a `prefill`.
 //!
 //! Reads reach a table through `version_with_cache`, and `eviction` keeps all tables within their
-//! memory. See journal/node-ranges.md and journal/images.md.
+//! memory. Where they do not all fit, their images take `turns`. See journal/node-ranges.md and journal/images.md.
 
 mod cache;
 mod catch_up;
@@ -20,8 +20,10 @@ mod prefill;
 mod saved_image;
 mod span;
 mod span_table;
+mod turns;
 mod usage;
 mod version_with_cache;
+mod whole_files;
 mod written_rows;
 
 pub(crate) use self::cache::RowCache;
@@ -31,4 +33,5 @@ pub(crate) use self::flush_base::FlushBase;
 pub(crate) use self::prefill::Prefill;
 pub(crate) use self::saved_image::{has_image_grown, save_image, save_image_with_flush};
 pub(crate) use self::span::KnownRange;
+pub(crate) use self::turns::MIN_TURN;
 pub(crate) use self::version_with_cache::SuperVersion;

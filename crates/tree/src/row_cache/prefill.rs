@@ -14,12 +14,12 @@ use futures::StreamExt;
 use tidemark_env::yield_now;
 use tidemark_protocol::{KeyRange, RangePrefix, Record, Timestamp};
 
-use super::catch_up::{parse_whole, read_in_order};
 use super::eviction::Share;
 use super::span::{Key, just_after};
 use super::span_table::{SpanTable, record};
 use super::usage::Origin;
 use super::version_with_cache::SuperVersion;
+use super::whole_files::{parse_whole, read_in_order};
 use crate::constants::{BUFFERS_PART, HOT_SET_ENTRIES_PER_LOCK, UNPACKED_TO_STORED};
 use crate::error::Error;
 use crate::format::Entry;
@@ -54,7 +54,7 @@ pub struct Prefill {
 
 impl Prefill {
     /// `None` if nothing is worth keeping. A guess at what will be read is worth its GETs only while
-    /// those `are_scarce`, since then each miss waits long.
+    /// those `are_scarce`, since then each miss waits long, and only if no image has told better.
     pub fn plan(version: &SuperVersion, share: Share, are_scarce: bool) -> Option<Self> {
         let size_bytes = |stored_bytes: u64| stored_bytes.saturating_mul(UNPACKED_TO_STORED);
         let all_bytes = size_bytes(version.runs.iter().map(|run| run.shape.bytes).sum());
@@ -64,7 +64,9 @@ impl Prefill {
             all_bytes <= share.least_bytes && all_bytes + rows * SELECTED_ROW_BYTES <= max_bytes;
         let shape = match version.rows.missed_newest_rows() {
             _ if is_small => Shape::All,
-            _ if !are_scarce => return None,
+            _ if !are_scarce || version.rows.with_table(|it| it.turn_ends.is_some()) => {
+                return None;
+            }
             _ if version.rows.has_only_gets() => Shape::Keys,
             0 => return None,
             limit => Shape::Newest(limit),

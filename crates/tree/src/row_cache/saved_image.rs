@@ -6,18 +6,19 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use futures::StreamExt;
 use tidemark_env::yield_now;
 use tidemark_protocol::{Generation, Record};
 
 use super::cache::RowCache;
-use super::catch_up::{changes_in, in_memory, read_in_order, sort_bytes};
+use super::catch_up::{changes_in, in_memory, sort_bytes};
 use super::span::Key;
 use super::span_table::{Keep, SpanTable};
+use super::turns::MIN_TURN;
 use super::usage::{LruTier, Usage};
 use super::version_with_cache::SuperVersion;
+use super::whole_files::read_in_order;
 use crate::config::{Config, Warmth};
 use crate::constants::MAX_MERGING_FLUSH_BYTES;
 use crate::error::Error;
@@ -35,7 +36,7 @@ const IMAGE_BEHIND_RATIO: u64 = 4;
 /// It is saved early once the protected tier has grown by this part. Each entry that it lacks costs
 /// the next primary a GET for every run.
 const IMAGE_GROWTH_PART: u64 = 64;
-/// An image of up to this part of the memory budget is in memory whole, or waits for room.
+/// An image of up to this part of the memory budget is in memory whole, or not at all.
 const WHOLE_IMAGE_PART: u64 = 8;
 /// A flush carries an image that is at most this many times as large as what the last one lacks.
 const FLUSHED_IMAGE_RATIO: u64 = 16;
@@ -126,7 +127,7 @@ fn may_be_saved(version: &SuperVersion) -> bool {
     let rows = &version.rows;
     (rows.was_read() || version.hot_set.is_some())
         && !rows.warm_up.is_filling()
-        && !rows.awaits_room()
+        && !rows.warm_up.awaits_turn()
         && rows.with_table(|it| it.is_at(version.flush_id))
 }
 
@@ -247,18 +248,19 @@ pub(super) fn is_whole(hot_set: &HotSet, rows: &RowCache) -> bool {
     !rows.all.has_disk && hot_set.size_bytes() <= rows.all.budget_bytes() / WHOLE_IMAGE_PART
 }
 
-/// Whether it is so recent that a tree with no room for it should wait, rather than learn its rows anew.
-pub(super) fn is_worth_awaiting(hot_set: &HotSet, version: &SuperVersion) -> bool {
-    version.bytes_after(hot_set.flush_id) < FLUSHED_IMAGE_RATIO * hot_set.size_bytes()
-}
-
-/// Puts it in place of the table, as far as that evicts no protected rows. Returns false if it has to wait for room.
+/// Puts it in place of the table. Unless it is to be whole, it gets only the room that protected rows leave.
 pub(super) async fn load_image(
     hot_set: &HotSet,
     version: &SuperVersion,
     priority: Priority,
-) -> Result<bool, Error> {
+) -> Result<(), Error> {
     let (rows, loaded) = (&version.rows, RowCache::new(&version.rows.all, &version.io));
+    let is_whole = is_whole(hot_set, rows);
+    let has_room = |size_bytes: usize| is_whole || rows.all.has_room_to_protect(size_bytes as u64);
+    let is_turn = rows.warm_up.awaits_turn();
+    if version.io.stats.demand.is_served() && !is_turn {
+        rows.all.turns.note_takeover();
+    }
     let mut parts = pin!(read_in_order(hot_set.parts.clone(), priority, ImagePart::parse));
     while let Some((part, stored, _permit)) = parts.next().await {
         let stored = stored?;
@@ -272,28 +274,24 @@ pub(super) async fn load_image(
         if loaded.is_empty() {
             rows.start_over(hot_set.flush_id);
         }
-        let size_bytes: usize = stored.pages.iter().map(|page| page.len()).sum();
-        if is_whole(hot_set, rows) && !rows.all.has_room_to_protect(size_bytes as u64) {
-            return Ok(false);
-        }
-        for page in
-            stored.pages.iter().take_while(|page| rows.all.has_room_to_protect(page.len() as u64))
-        {
+        for page in stored.pages.iter().take_while(|page| has_room(page.len())) {
             loaded
                 .with_table(|table| table.push_page(page))
                 .map_err(|problem| part.corrupt(problem))?;
         }
-        rows.all.make_room().await;
-        if !rows.all.has_room_to_protect(0) && !is_whole(hot_set, rows) {
+        // A pass of eviction visits every table, which a takeover must not wait for.
+        if !is_whole || rows.all.is_overfull() {
+            rows.all.make_room().await;
+        }
+        if !has_room(0) {
             break;
         }
     }
     let mut table = loaded.with_table(std::mem::take);
     (table.through, table.target) = (hot_set.flush_id, hot_set.flush_id);
     table.sizes.saved_bytes = table.sizes.protected_bytes();
+    table.turn_ends = Some(version.io.resources.env.now() + MIN_TURN * u32::from(is_turn));
     rows.with_table(|own| *own = table);
-    rows.loaded_as
-        .store(if is_whole(hot_set, rows) { rows.all.memory.serial() } else { 0 }, Relaxed);
     version.io.stats.count(Counter::HotSetsLoaded, 1);
-    Ok(true)
+    Ok(())
 }

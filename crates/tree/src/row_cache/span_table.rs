@@ -55,7 +55,7 @@ impl FlushPeriod {
     }
 }
 
-/// A span that has been taken out of the image.
+/// A copy of a span.
 struct Taken {
     span: Span,
     usage: Usage,
@@ -82,6 +82,8 @@ pub struct SpanTable {
     pub is_held_back: bool,
     /// When its image was last saved.
     pub saved_at: Option<Instant>,
+    /// If it was loaded from one: from when on it may be evicted as a whole.
+    pub turn_ends: Option<Instant>,
     /// When spans last [aged](SpanTable::age), with the LRU clock of that time.
     pub aged_at: Option<(Instant, u32)>,
 }
@@ -138,8 +140,10 @@ impl SpanTable {
     /// Counts a read from `start` to `end` as a use of the rows there. They get spans of their own,
     /// or they would keep all their neighbours in memory and in the hot set.
     pub fn note_read(&mut self, (start, end): (&[u8], Option<&[u8]>), newest_rows: u8) {
-        self.split_at(start, true);
-        end.inspect(|end| self.split_at(end, false));
+        // The first read of a prefix that was kept on a guess shows how many of its rows matter.
+        let lower = |it: Usage| if it.newest_rows == UNKNOWN_LIMIT { it.unused() } else { it };
+        self.split_at(start, |usage| [lower(usage), usage]);
+        end.inspect(|end| self.split_at(end, |usage| [usage; 2]));
         let (sizes, now) = (&mut self.sizes, self.now);
         self.image.change_usage(below(end), |slot| {
             let mut usage = is_below(start, slot.span.end())
@@ -158,8 +162,11 @@ impl SpanTable {
     /// Gives the rows from `start` to `end`, which have just been written, spans of their own. Their later
     /// writes then count for them, and they outlast their neighbours.
     pub fn note_written(&mut self, (start, end): (&[u8], Option<&[u8]>), newest_rows: u8) {
-        self.split_at(start, false);
-        end.inspect(|end| self.split_at(end, false));
+        // The uses that a span had earned may have been for any of its rows.
+        [start]
+            .into_iter()
+            .chain(end)
+            .for_each(|it| self.split_at(it, |usage| [usage.unused(); 2]));
         self.image.change_usage(below(end), |slot| {
             let newest_rows = newest_rows.max(slot.usage.newest_rows);
             is_below(start, slot.span.end()).then_some(Usage { newest_rows, ..slot.usage })
@@ -202,7 +209,9 @@ impl SpanTable {
             let mut count = 1;
             if let Some(slot) = self.image.slot_of(first.key) {
                 count = changes.partition_point(|change| is_below(change.key, slot.span.end()));
-                self.update(&Key::from_slice(slot.start), &changes[..count], keep, &is_live);
+                let (start, old) = (Key::from_slice(slot.start), slot.span.copied());
+                let old = (Taken { span: old, usage: slot.usage }, slot.size_bytes());
+                self.update(&start, old, &changes[..count], keep, &is_live);
             } else if let Keep::Rows { max_bytes, period } = keep
                 && first.size_bytes() <= max_bytes
             {
@@ -217,12 +226,13 @@ impl SpanTable {
 
     fn update(
         &mut self,
-        start: &Key,
+        old_start: &Key,
+        (Taken { span, mut usage }, old_bytes): (Taken, u64),
         changes: &[Entry<'_>],
         keep: Keep,
         is_live: impl Fn(&Record<'_>) -> bool,
     ) {
-        let Taken { span, mut usage } = self.remove(start);
+        self.sizes.tier_bytes[usage.tier() as usize] -= old_bytes;
         let span = span.borrowed();
         let old = span.rows();
         let last = old.iter().last().map(|row| row.key);
@@ -235,20 +245,31 @@ impl SpanTable {
             limit => appended.min(rows.len().saturating_sub(limit.into())),
         };
         let rows = &rows[pushed_out..];
-        let start = if pushed_out > 0 { rows[0].key } else { start };
+        let start = if pushed_out > 0 { rows[0].key } else { old_start };
         // A task keeps what it reads, so a node may see only its writes: an overwrite of a row, or an
-        // append to a range that has been read. One in the middle says nothing about the other rows.
+        // append to a range that has been read. Any other says nothing about the other rows.
         let (before, protected_bytes) = (usage.tier(), self.sizes.protected_bytes());
         let highest = changes.last().map(|change| change.key);
         let is_wanted = usage.uses > 0 || usage.newest_rows == UNKNOWN_LIMIT;
+        let is_alone = old.iter().nth(1).is_none();
         let may_rise = !self.is_held_back || before != LruTier::Probation;
-        match may_rise && (highest == last || highest > last && is_wanted) {
+        match may_rise && highest >= last && (is_wanted || highest == last && is_alone) {
             true => usage.add_use(self.now),
             false => usage.used_at = self.now,
         }
         let overflow =
             (keep != Keep::Known).then_some(Usage { uses: Origin::Write as u8, ..usage });
-        self.put_cut(start, span.end(), rows, (usage, overflow));
+        // A span that has rows before and after, and needs no cut, joins no neighbour either.
+        let row_bytes: usize = rows.iter().map(<Span>::row_bytes).sum();
+        if last.is_some() && (1..=MAX_SPAN_BYTES).contains(&row_bytes) {
+            let span = self.pack(Span::new(span.end(), rows), usage);
+            let slot = Slot { start, span: span.borrowed(), usage };
+            self.sizes.add(usage, slot.size_bytes());
+            self.image.replace(old_start, slot);
+        } else {
+            self.image.remove(old_start);
+            self.put_cut(start, span.end(), rows, (usage, overflow));
+        }
         if usage.tier() != before {
             let grown_bytes = self.sizes.protected_bytes().saturating_sub(protected_bytes);
             self.sizes.newly_protected_bytes += grown_bytes;
@@ -380,8 +401,8 @@ impl SpanTable {
         next
     }
 
-    /// At a bound of a read, and only a span that has rows on both sides.
-    fn split_at(&mut self, key: &[u8], is_start: bool) {
+    /// Only a span that has rows on both sides. `divide` gives the usages of the lower and the upper part.
+    fn split_at(&mut self, key: &[u8], divide: impl FnOnce(Usage) -> [Usage; 2]) {
         let Some(slot) = self.image.slot_of(key).filter(|slot| slot.start != key) else { return };
         let all = slot.span.rows();
         let lower_rows = all.iter().take_while(|row| row.key < key).count();
@@ -392,11 +413,9 @@ impl SpanTable {
         let Taken { span, usage } = self.remove(&start);
         let (all, end) = (span.borrowed().rows(), span.borrowed().end());
         let rows = Vec::from_iter(all.iter());
-        // The first read of a prefix that was kept on a guess shows how many of its rows matter.
-        let is_surplus = is_start && usage.newest_rows == UNKNOWN_LIMIT;
-        let unused = Usage { uses: Origin::Write as u8, newest_rows: 0, ..usage };
-        self.put(&start, Some(key), &rows[..lower_rows], if is_surplus { unused } else { usage });
-        self.put(key, end, &rows[lower_rows..], usage);
+        let [lower, upper] = divide(usage);
+        self.put(&start, Some(key), &rows[..lower_rows], lower);
+        self.put(key, end, &rows[lower_rows..], upper);
     }
 
     /// As [`SpanTable::put`], in spans of a bounded size. The highest is filled first, since appends
@@ -451,8 +470,12 @@ impl SpanTable {
         self.insert(&start, taken);
     }
 
+    fn pack(&self, span: Span, usage: Usage) -> Span {
+        if self.packs && usage.uses > 0 { span.packed() } else { span }
+    }
+
     fn insert(&mut self, start: &[u8], Taken { span, usage }: Taken) {
-        let span = if self.packs && usage.uses > 0 { span.packed() } else { span };
+        let span = self.pack(span, usage);
         let slot = Slot { start, span: span.borrowed(), usage };
         self.sizes.add(slot.usage, slot.size_bytes());
         self.image.insert(slot);

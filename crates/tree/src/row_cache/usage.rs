@@ -44,6 +44,11 @@ impl Usage {
         }
     }
 
+    /// As if its rows had only been written.
+    pub fn unused(self) -> Self {
+        Self { uses: Origin::Write as u8, newest_rows: 0, ..self }
+    }
+
     pub fn add_use(&mut self, now: u32) {
         (self.uses, self.used_at) = (self.uses.saturating_add(1), now);
     }

@@ -132,6 +132,11 @@ impl SuperVersion {
             .note_miss(if has_prefix { newest_rows(direction, limit) } else { 0 }, is_first_load);
     }
 
+    /// Whether the row cache has rows, and of a later flush.
+    pub fn is_overtaken(&self) -> bool {
+        !self.rows.is_empty() && self.rows.with_table(|table| table.target > self.flush_id)
+    }
+
     pub(super) fn is_live(&self, row: &Record<'_>) -> bool {
         row.value.is_some() && !self.has_expired(row)
     }

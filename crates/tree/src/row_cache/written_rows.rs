@@ -24,6 +24,9 @@ const OVERWRITTEN_PART: u64 = 16;
 const APPENDS_PER_YIELD: usize = 512;
 /// Protected rows age unless this part of the budget could be added to them.
 const AGING_ROOM_PART: u64 = 8;
+/// They do once they have been unused for this many times `Config::hot_set_age`. A row that is used every
+/// few flushes then hardly ever does so by chance.
+const AGING_HOT_SETS: u32 = 4;
 
 /// Readies the table for the `changes` that made `version` out of `base`, and says how to apply them.
 pub(super) async fn prepare_for_writes(
@@ -59,9 +62,6 @@ pub(super) async fn prepare_for_writes(
 /// Until its first read, and once memory is tight, has `changes` count for their own rows and prefixes. Those may
 /// lie among many others in a store that has been wholly known, and would be evicted with them.
 pub(super) fn single_out(rows: &RowCache, base: &FlushBase, changes: &[Entry<'_>], keep: Keep) {
-    if rows.was_read() || !rows.all.is_tight() {
-        return;
-    }
     rows.with_table(|table| {
         let mut last = None;
         for Entry { key, .. } in changes {
@@ -108,7 +108,7 @@ pub(super) fn age(rows: &RowCache) {
     let is_crowded = is_crowded(rows);
     rows.with_table(|table| {
         let (at, since) = *table.aged_at.get_or_insert((now, table.now));
-        if is_crowded && now - at >= config.hot_set_age {
+        if is_crowded && now - at >= config.hot_set_age * AGING_HOT_SETS {
             table.age(since);
             table.aged_at = Some((now, table.now));
         }

@@ -15,6 +15,10 @@ use crate::constants::MAX_PIECE_BYTES;
 use crate::error::Error;
 use crate::resources::Priority;
 
+/// Without a disk cache no larger file is a piece. Each miss would fetch all of it, and staging and copying it
+/// would take memory from rows. See journal/image-turns.md.
+const MAX_PIECE_BYTES_WITHOUT_DISK: usize = 32 << 10;
+
 impl Sst {
     /// Whether it is known to be one.
     pub fn is_piece(&self) -> bool {
@@ -50,7 +54,10 @@ impl Sst {
     /// False if the caller is to upload it as an object.
     pub(super) async fn stage_as_piece(&self, bytes: &[u8]) -> Result<bool, Error> {
         let (resources, partition) = (&self.io.resources, &self.io.paths.partition);
-        let small = self.bundles().filter(|_| bytes.len() <= resources.config.piece_bytes);
+        let most_bytes =
+            resources.disk.as_ref().map_or(MAX_PIECE_BYTES_WITHOUT_DISK, |_| usize::MAX);
+        let small =
+            self.bundles().filter(|_| bytes.len() <= resources.config.piece_bytes.min(most_bytes));
         let stage = |bundles: &Bundles| {
             // The piece is one copy, and its bundle another.
             let charge = resources.memory.try_charge_buffers(2 * bytes.len() as u64)?;
@@ -105,8 +112,10 @@ impl Sst {
         piece: &Piece,
         priority: Priority,
     ) -> Result<Option<Bytes>, Error> {
+        // Its neighbours would take the memory of rows, and are merged at other times.
+        let is_alone = self.io.resources.disk.is_none() && self.io.stats.demand.is_served();
         let get = |path: String, range| async move {
-            match priority.is_read() {
+            match priority.is_read() || is_alone {
                 true => get_range(&self.io, &path, range, priority).await,
                 false => bundles.get_shared(path, range).await,
             }

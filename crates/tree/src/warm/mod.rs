@@ -5,7 +5,7 @@
 //! The `refill_loop` makes up for lost files, and a `heat_report` tells a follower with a small disk
 //! which chunks to keep. The primary's
 //! `image_uploader` saves the row cache for its successors. Without a disk cache, the
-//! `prefill_loop` fills the row caches that reads keep missing.
+//! `prefill_loop` fills the row caches that reads keep missing, and the `turn_loop` brings evicted images back.
 
 mod executor;
 mod fill_budget;
@@ -14,6 +14,7 @@ mod image_uploader;
 mod plan;
 mod prefill_loop;
 mod refill_loop;
+mod turn_loop;
 mod warmer;
 
 pub(crate) use self::executor::{Lane, Lanes};
@@ -23,4 +24,5 @@ pub(crate) use self::image_uploader::ImageUploader;
 pub(crate) use self::plan::Role;
 pub(crate) use self::prefill_loop::prefill_loop;
 pub(crate) use self::refill_loop::refill_loop;
+pub(crate) use self::turn_loop::turn_loop;
 pub(crate) use self::warmer::{Warmer, Warmers};

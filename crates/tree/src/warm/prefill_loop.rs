@@ -1,6 +1,5 @@
 //! Starts a [`Prefill`] for each replica whose misses have asked for as many GETs as that takes. So
-//! prefills at most double a node's GETs, however little they help. A replica whose image waits
-//! for room loads that instead, once it has some.
+//! prefills at most double a node's GETs, however little they help.
 //!
 //! By the same rule a run that reads keep missing is read into the block cache, if that has room to
 //! spare. Its rows lie by time, which suits ranges that ask for what was written lately.
@@ -16,10 +15,10 @@ use crate::constants::{
     BUFFERS_PART, CATCH_UP_FILES_AT_ONCE, PREFILL_CHECK_INTERVAL, UNPACKED_TO_STORED,
 };
 use crate::manifest::{VersionSet, VersionSets};
-use crate::resources::{FillGuard, Priority, Purpose};
+use crate::resources::{FillGuard, Purpose};
 use crate::row_cache::{Prefill, RowCache, RowCaches, Share, SuperVersion};
 use crate::sst::Sst;
-use crate::version::{HotSet, Run};
+use crate::version::Run;
 
 /// Prefills have at most this part of a second's GETs under way. More would take longer
 /// each, and so be overtaken by more flushes.
@@ -62,22 +61,11 @@ pub async fn prefill_loop(
     loop {
         caches.missed.notified().await;
         run_load.take_if(|load| load.now_or_never().is_some());
-        let (shares, mut coming_bytes) = (caches.shares(), 0);
+        let shares = caches.shares();
         for replica in replicas.all() {
             let Some(version) = replica.current() else { continue };
             let (rows, gets) = (&version.rows, &version.io.resources.gets);
-            if rows.awaits_room() {
-                // Those that are on their way have their room already.
-                let size_bytes = version.hot_set.as_ref().map_or(0, HotSet::size_bytes);
-                if rows.warm_up.is_filling() {
-                    coming_bytes += size_bytes;
-                } else if rows.has_missed_lately()
-                    && caches.has_room_to_protect(coming_bytes + 2 * size_bytes)
-                {
-                    coming_bytes += size_bytes;
-                    replica.start_row_catch_up(Priority::Warming);
-                }
-            } else if let Some(share) = shares.of(rows).filter(|_| rows.may_prefill(env.now()))
+            if let Some(share) = shares.of(rows).filter(|_| rows.may_prefill(env.now()))
                 && let Some(plan) = Prefill::plan(&version, share, gets.is_scarce())
                 && plan.is_earned(&version)
                 && let Some(filling) = rows.warm_up.start_prefilling()

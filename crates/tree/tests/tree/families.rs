@@ -247,3 +247,22 @@ async fn a_hot_set_that_catches_up_with_merged_runs_keeps_each_members_rows_apar
     read(&writer).await;
     assert_eq!((successor.metric("hot_sets_loaded"), successor.metric("row_misses")), (1, 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn cards_that_were_loaded_beside_busy_ones_stay_out_of_the_image() {
+    let world = World::new(1);
+    let node = world.node(&Config { memory_bytes: 4 << 20, ..Config::default() }, None);
+    let (writer, busy) = (node.claim().await, || (0..8000).step_by(80));
+    let payments = |time| busy().flat_map(move |card| [event(card, time), profile(card, time)]);
+    publish(&writer, vec![profile(0, 0)]).await;
+    publish(&writer, (1..8000).map(|card| profile(card, 1)).chain(payments(1)).collect()).await;
+    for time in 2..6 {
+        publish(&writer, payments(time).collect()).await;
+    }
+    let view = writer.view().unwrap();
+    view.get(&member_key(0, PROFILE).into()).await.unwrap();
+    writer.save_hot_set().await;
+    let row_bytes = node.metric("saved_image_bytes") - view.index_filter_bytes();
+    let busy_bytes = (busy().count() * 6 * value(0).len()) as u64;
+    assert!((busy_bytes / 2..2 * busy_bytes).contains(&row_bytes), "{row_bytes} for {busy_bytes}");
+}

@@ -1,4 +1,4 @@
-//! Images that flushes carry, that writes build, and that wait for room.
+//! Images that flushes carry, that writes build, and that take turns in memory.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -124,7 +124,7 @@ async fn nor_do_the_newest_rows_of_prefixes_that_were_appended_to() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_image_that_does_not_fit_evicts_nobody_and_is_loaded_once_it_does() {
+async fn images_that_do_not_all_fit_take_turns_and_lose_no_row() {
     const TASKS: u32 = 10;
     let (world, hot) = (World::new(1), || (0..ROWS).step_by(16));
     for task in 0..TASKS {
@@ -143,16 +143,23 @@ async fn an_image_that_does_not_fit_evicts_nobody_and_is_loaded_once_it_does() {
         writers.push(node.tree_of(task).claim(&|| true).await.unwrap());
         world.env.sleep(FLUSH_AGE).await;
     }
-    let loaded = node.metric("hot_sets_loaded");
-    assert!((2..u64::from(TASKS)).contains(&loaded), "{loaded}");
-    for writer in writers.drain(..loaded as usize) {
-        read(&writer, hot()).await;
-    }
-    assert_eq!(node.metric("miss_gets"), 0);
+    let keep_reading = async |writer: &Writer| {
+        for _ in 0..20 {
+            let began = world.env.now();
+            assert_eq!(read(writer, hot()).await, Vec::from_iter(hot().map(|it| Some(value(it)))));
+            assert!(world.env.now() - began < FLUSH_AGE / 2);
+            assert!(node.metric("row_cache_bytes") < cold().memory_bytes);
+            world.env.sleep(FLUSH_AGE / 10).await;
+        }
+    };
+    join_all(writers.iter().map(keep_reading)).await;
+    assert!(node.metric("hot_sets_loaded") > 2 * u64::from(TASKS));
+    writers.truncate(3);
     world.settle().await;
-    read(&writers[0], hot().take(1)).await;
-    world.env.sleep(FLUSH_AGE).await;
-    assert_eq!(node.metric("hot_sets_loaded"), loaded + 1);
+    join_all(writers.iter().map(keep_reading)).await;
+    let loaded = node.metric("hot_sets_loaded");
+    join_all(writers.iter().map(keep_reading)).await;
+    assert_eq!((node.metric("hot_sets_loaded"), node.metric("miss_gets")), (loaded, 0));
 }
 
 #[tokio::test(start_paused = true)]
