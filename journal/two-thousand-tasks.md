@@ -5,3 +5,6 @@ Since then [families](families.md) have halved the disk reads, and a task that i
 If not, what stops them? And do [bundles](bundles.md), which have run on four nodes at most, carry the same load?
 
 One machine cannot tell: its 32 cores are full at 1.5 million, and it has one disk. The smallest cluster that can is that of the first run.
+
+**A second question,** written after those machines were given back. With bundles the nodes flushed half as much as without, and the stripes got 19,000 listings a second. Twelve nodes on one machine showed neither.
+Who lists, and does the loss go away once a member's bundles stay in two stripes?
