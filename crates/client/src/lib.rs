@@ -61,6 +61,7 @@ pub use crate::log_checks::{Doubt, StoreTime};
 pub use crate::owner::Import;
 pub use crate::partition::Offsets;
 pub use crate::query_types::{Answer, Query, Range, Store};
+pub use crate::read::Backlog;
 pub use crate::read_all::read_all;
 pub use crate::read_batch::ReadBatch;
 pub use crate::rows::{Row, Rows};

@@ -1,5 +1,6 @@
 //! What the owner of a task calls: reads, writes and commits.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -19,7 +20,7 @@ use crate::future_timestamps::{TimeLimit, is_repeated};
 use crate::owner::{Command, Ending, OpenTask};
 use crate::owner_state::{Owner, State};
 use crate::partition::Partition;
-use crate::read::{Read, announce, has_first_page, start_filter_loaders};
+use crate::read::{Backlog, LookAhead, Read, announce, has_first_page, start_filter_loaders};
 use crate::read_batch::{Routed, route};
 use crate::route::{Call, Waiting};
 use crate::{Answer, Error, Offsets, Query, Range, ReadBatch, Row, Rows, Store};
@@ -50,6 +51,7 @@ pub struct Task {
     clock_ms: u64,
     /// For the calls that are given no batch.
     spare: ReadBatch,
+    look_ahead: Option<LookAhead>,
     /// Tells those who wait for a snapshot that the senders have gone.
     dropped: watch::Sender<()>,
 }
@@ -77,6 +79,7 @@ impl Task {
             transaction_bytes: 0,
             node_reads: 0,
             spare: ReadBatch::default(),
+            look_ahead: None,
             dropped: watch::Sender::default(),
         }
     }
@@ -205,6 +208,11 @@ impl Task {
     pub async fn read_batch(&mut self, batch: &mut ReadBatch) -> Result<(), Error> {
         self.check_batch(batch)?;
         batch.reset();
+        if let Some(ahead) = self.look_ahead.as_ref().filter(|it| it.is_alone_behind(&self.owner)) {
+            self.announce(&ahead.next_reads());
+            // On a runtime of one thread, this lets the requests leave.
+            tokio::task::yield_now().await;
+        }
         if self.has_family {
             let routed = self.route_batch(batch).await?;
             return self.read_partitions(routed.batch).await;
@@ -224,7 +232,20 @@ impl Task {
     async fn read_partitions(&mut self, batch: &mut ReadBatch) -> Result<(), Error> {
         let mut read = Read::start(&self.owner, batch)?;
         self.node_reads += self.count_reads(read.queries, read.node_reads());
-        read.finish().await
+        let ahead = self.look_ahead.as_ref().filter(|_| read.node_reads() > 0);
+        let finish = pin!(read.finish());
+        let Some(ahead) = ahead else { return finish.await };
+        let (outcome, took) =
+            ahead.watch(&self.owner.client.env, finish, |next| self.announce(next)).await;
+        self.look_ahead.iter_mut().for_each(|ahead| ahead.last_read = took);
+        outcome
+    }
+
+    /// Shows the task its input. From now on its reads prefetch for the records that come next, if the
+    /// worker would otherwise wait: while this is its thread's only task that is behind, or a read has stalled.
+    /// It changes how fast answers come, never the answers.
+    pub fn set_backlog(&mut self, backlog: impl Backlog) {
+        self.look_ahead = Some(LookAhead::new(backlog));
     }
 
     /// Answers at least one of the queries of `batch` that have no answer yet, if there is one.
@@ -273,6 +294,13 @@ impl Task {
 
     /// As [`Task::prefetch`], for the queries of `batch`.
     pub fn prefetch_batch(&mut self, batch: &ReadBatch) {
+        self.announce(batch);
+    }
+
+    fn announce(&self, batch: &ReadBatch) {
+        if batch.is_empty() {
+            return;
+        }
         if !self.has_family {
             return announce(&self.owner, batch.queries(), |query| self.check(query).is_ok());
         }

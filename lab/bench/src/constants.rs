@@ -85,10 +85,10 @@ pub(crate) const PAUSE_BARRIER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What a task that is behind polls at once. Kafka's default is 500.
 pub(crate) const MAX_BATCH_PAYMENTS: u64 = 512;
-/// A task that is behind, or whose read stalls, prefetches for this many of the payments that are due.
+/// A task shows its client this many of the payments that are due, with those of its batch.
 pub(crate) const MAX_PREFETCH_PAYMENTS: u64 = 2 * MAX_BATCH_PAYMENTS;
-/// A read that takes this long probably waits for object storage, so the task drops it, prefetches
-/// for later input, and reads again.
+/// A read of a random workload that takes this long probably waits for object storage, so its task prefetches
+/// for later input.
 pub(crate) const READ_STALL: Duration = Duration::from_millis(15);
 /// Making a payment or its read digest takes far less than this, unless the thread was preempted. A
 /// longer span is left out of `rig_cores`, so that errs low.

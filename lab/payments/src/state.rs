@@ -19,9 +19,6 @@ pub trait State {
         payments: &[Payment],
     ) -> impl Future<Output = Result<Self::Answers, Self::Error>>;
 
-    /// A hint that these payments will be read soon.
-    fn prefetch(&mut self, payments: &[Payment]);
-
     /// Writes a row in the open transaction.
     fn put(
         &mut self,

@@ -75,8 +75,6 @@ impl State for Maps {
         Ok(Found(payments.iter().map(find).collect()))
     }
 
-    fn prefetch(&mut self, _: &[Payment]) {}
-
     fn put(&mut self, table: Table, key: &[u8], value: &[u8], ms: u64) -> Result<(), Infallible> {
         self.tables[table as usize].insert(key.to_vec(), (value.to_vec(), ms));
         self.times_ms[table as usize] = ms;

@@ -105,8 +105,6 @@ impl State for Embedded {
     }
 
     /// Both engines have all their files on the local disk, so there is nothing to fetch ahead.
-    fn prefetch(&mut self, _: &[Payment]) {}
-
     fn put(&mut self, table: Table, key: &[u8], value: &[u8], time_ms: u64) -> Result<(), Error> {
         self.reading = None;
         if table != Table::Profile {

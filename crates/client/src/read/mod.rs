@@ -1,7 +1,7 @@
 //! An owner's read, from its queries to their answers.
 //!
 //! The partition answers what it knows. `round_trip` asks for the rest in one request, `hedge` picks the
-//! node, and `prefetch` asks for answers ahead of their reads.
+//! node, and `prefetch` asks for answers ahead of their reads, when the job or `look_ahead` says so.
 //! The `filter_loader` lets a partition answer for absent keys too.
 //!
 //! Nothing here changes what the task would read next, so a read may be dropped at any point. Its
@@ -11,6 +11,7 @@
 
 mod filter_loader;
 mod hedge;
+mod look_ahead;
 mod prefetch;
 mod round_trip;
 mod want;
@@ -22,6 +23,8 @@ use futures::FutureExt;
 use tidemark_protocol::QueryRef;
 
 pub(crate) use self::filter_loader::start_filter_loaders;
+pub use self::look_ahead::Backlog;
+pub(crate) use self::look_ahead::LookAhead;
 pub(crate) use self::prefetch::{announce, has_first_page};
 use self::round_trip::Request;
 use self::want::{ReadAhead, Want};

@@ -1,8 +1,10 @@
 //! A task that is behind, and nodes that have a queue of reads.
 
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tidemark_client::{Query, Task};
+use tidemark_client::{Backlog, Query, ReadBatch, Task};
 use tidemark_env::Instant;
 use tidemark_protocol::wire::request::Body;
 use tidemark_protocol::{QueryRef, Reason};
@@ -52,6 +54,59 @@ async fn read_batches(world: &World, task: &mut Task, pause: Duration) -> Durati
         world.env.sleep(pause).await;
     }
     (world.env.now() - began) / 100 - pause
+}
+
+/// Gives the batches from a number on, up to the hundredth.
+struct Batches {
+    next: AtomicU32,
+    is_behind: bool,
+}
+
+impl Backlog for Batches {
+    fn is_behind(&self) -> bool {
+        self.is_behind
+    }
+
+    fn add_next_reads(&self, reads: &mut ReadBatch) {
+        let number = self.next.fetch_add(1, Relaxed);
+        batch(number).iter().filter(|_| number < 100).for_each(|query| _ = reads.push(query));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_task_that_is_alone_behind_has_its_next_batch_read_while_it_works() {
+    let world = World::new(|_| {});
+    let mut task = world.open().await.unwrap();
+    world.nodes.script(|_, body| if is_read(body) { Cue::ReplyLate(4 * MS) } else { Cue::Serve });
+    task.set_backlog(Batches { next: 2.into(), is_behind: true });
+    let took = read_batches(&world, &mut task, 6 * MS).await;
+    assert!(took < MS, "{took:?}, and a round trip takes 4 ms");
+    assert_eq!(lookups(&world), 100 * BATCH_KEYS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tasks_that_are_behind_together_prefetch_nothing() {
+    let worlds = [(); 2].map(|()| World::new(|_| {}));
+    let mut tasks = [worlds[0].open().await.unwrap(), worlds[1].open().await.unwrap()];
+    tasks.iter_mut().for_each(|it| it.set_backlog(Batches { next: 50.into(), is_behind: true }));
+    for number in 0..10 {
+        tasks[number as usize % 2].read(&batch(number)).await.unwrap();
+    }
+    assert_eq!(worlds.each_ref().map(lookups), [5 * BATCH_KEYS; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_stalls_goes_on_while_later_input_is_prefetched_beside_it() {
+    let world = World::new(|_| {});
+    let mut task = world.open().await.unwrap();
+    task.set_backlog(Batches { next: 0.into(), is_behind: false });
+    get(&mut task, "quick").await;
+    assert_eq!(lookups(&world), 1);
+    world.nodes.script(|_, body| if is_read(body) { Cue::ReplyLate(30 * MS) } else { Cue::Serve });
+    get(&mut task, "slow").await;
+    assert_eq!(lookups(&world), 2 + BATCH_KEYS);
+    assert!(world.env.timeout(20 * MS, task.read(&batch(0))).await.unwrap().is_ok());
+    assert_eq!(lookups(&world), 2 + BATCH_KEYS);
 }
 
 #[tokio::test(start_paused = true)]

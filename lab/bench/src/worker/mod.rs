@@ -1,5 +1,6 @@
 //! A worker: one process, which runs the tasks that it is told to on one thread.
 
+mod due_payments;
 mod pause;
 mod peer_state;
 mod shared;

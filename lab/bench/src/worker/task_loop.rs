@@ -4,17 +4,17 @@ use std::future::poll_fn;
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_client::Error;
 use tidemark_payments::{Input, Job, Payment, ReadDigest};
 use tokio::task::{JoinHandle, spawn_local, yield_now};
 
+use super::due_payments::DuePayments;
 use super::shared::Shared;
 use super::ticks::{Outcome, ReadAll, Ticks};
-use crate::constants::{
-    MAX_BATCH_PAYMENTS, MAX_PREFETCH_PAYMENTS, READ_STALL, RIG_TIME_PER_PAYMENT,
-};
+use crate::constants::{MAX_BATCH_PAYMENTS, RIG_TIME_PER_PAYMENT};
 use crate::message::WorkerMessage;
 use crate::schedule::{Arrivals, Ticker};
 use crate::task_work::LagWatch;
@@ -28,8 +28,6 @@ pub(super) struct TaskLoop<S> {
     /// When it last took input, and the first position that was not due then.
     polled: (Duration, u64),
     commit_at: Duration,
-    /// The worker's tick has begun to read the batch, and has not given the outcome.
-    is_being_read: bool,
     /// Of a read or a write in the worker's tick.
     failure: Option<Error>,
     job: Job,
@@ -44,14 +42,17 @@ pub(super) struct TaskLoop<S> {
     open_updates: u64,
     /// Payments below this have had their first answer. A rerun is not timed as a read again.
     answered: u64,
-    prefetched: u64,
+    backlog: Arc<DuePayments>,
     last_read: Duration,
     lag_watch: LagWatch,
     confirming: Option<JoinHandle<Result<(), Error>>>,
 }
 
 impl<S: ReadAll> TaskLoop<S> {
-    pub fn new(shared: Rc<Shared>, task: u32, input: &Input, state: S, from: u64) -> Self {
+    pub fn new(shared: Rc<Shared>, task: u32, input: &Input, mut state: S, from: u64) -> Self {
+        let arrivals = Arrivals::new(input, shared.first_position(task), shared.run_config.load);
+        let backlog = Arc::new(DuePayments::new(input.clone(), arrivals, shared.origin()));
+        state.set_backlog(backlog.clone());
         Self {
             task,
             input: input.clone(),
@@ -60,10 +61,9 @@ impl<S: ReadAll> TaskLoop<S> {
             ticker: shared.ticker(shared.run_config.workers.tick),
             polled: (Duration::ZERO, u64::MAX),
             commit_at: Duration::ZERO,
-            is_being_read: false,
             failure: None,
             job: Job::new(input.clone()),
-            arrivals: Arrivals::new(input, shared.first_position(task), shared.run_config.load),
+            arrivals,
             random: fastrand::Rng::with_seed(
                 shared.run_config.seed ^ (u64::from(task) << 32) ^ from,
             ),
@@ -72,7 +72,7 @@ impl<S: ReadAll> TaskLoop<S> {
             open: from..from,
             open_updates: 0,
             answered: from,
-            prefetched: from,
+            backlog,
             last_read: Duration::ZERO,
             confirming: None,
             shared,
@@ -87,9 +87,6 @@ impl<S: ReadAll> TaskLoop<S> {
         while !task.shared.finishing.get() {
             let (polled_at, due) = task.polled;
             if task.open.end < due || task.shared.now() >= task.ticker.after(polled_at) {
-                if task.open.end < due && ticks.is_alone_behind(task.task) {
-                    task.announce_backlog();
-                }
                 yield_now().await;
                 task.poll(task.shared.now());
             } else {
@@ -121,13 +118,11 @@ impl<S: ReadAll> TaskLoop<S> {
     /// The same for the worker's tick. Says whether that has anything to read.
     pub fn begin_tick(&mut self, now: Duration) -> bool {
         self.poll(now);
-        self.is_being_read = !self.batch.is_empty();
-        self.is_being_read
+        !self.batch.is_empty()
     }
 
     /// Processes the batch, if the worker's tick has read it. A read that may be repeated is left to the task.
     pub fn take_outcome(&mut self, outcome: Outcome<S>) {
-        self.is_being_read = false;
         self.failure = match outcome {
             Ok((answers, waited)) => self.process(&answers, waited).err(),
             Err(Error::Retry(_)) => None,
@@ -167,6 +162,7 @@ impl<S: ReadAll> TaskLoop<S> {
         let positions = self.open.end..due.min(self.open.end + MAX_BATCH_PAYMENTS);
         if !positions.is_empty() {
             let began = self.shared.now();
+            self.backlog.note_poll(&positions, due);
             self.batch.extend(positions.map(|position| self.input.payment(position)));
             self.issued = self.charge_rig(began);
         }
@@ -174,7 +170,7 @@ impl<S: ReadAll> TaskLoop<S> {
 
     async fn read_and_process(&mut self) -> Result<(), Error> {
         if !self.batch.is_empty() {
-            let (answers, waited) = self.read().await?;
+            let (answers, waited) = noting_waits(self.state.read(&self.batch)).await?;
             self.process(&answers, waited)?;
         }
         if self.shared.has_too_many_digests() {
@@ -185,7 +181,7 @@ impl<S: ReadAll> TaskLoop<S> {
 
     fn process(&mut self, answers: &S::Answers, waited: bool) -> Result<(), Error> {
         let end = self.open.end + self.batch.len() as u64;
-        self.time_reads(end, waited || self.open.end < self.prefetched);
+        self.time_reads(end, waited || self.backlog.was_taken(self.open.end));
 
         let began = self.shared.now();
         let digest = ReadDigest::new(&self.batch, answers);
@@ -196,39 +192,6 @@ impl<S: ReadAll> TaskLoop<S> {
         self.open.end = end;
         self.batch.clear();
         Ok(())
-    }
-
-    /// Reads the batch, and says whether that took a node.
-    ///
-    /// To prefetch, it must drop the read, and look up again what it has found. So only a read that is
-    /// far slower than the last one is dropped, and each try gets twice the time.
-    async fn read(&mut self) -> Outcome<S> {
-        let mut timeout = READ_STALL.max(4 * self.last_read);
-        // The worker's tick may have made the first try.
-        let mut has_stalled = std::mem::take(&mut self.is_being_read);
-        loop {
-            if !std::mem::take(&mut has_stalled) {
-                let read = noting_waits(self.state.read(&self.batch));
-                if let Ok(outcome) = tokio::time::timeout(timeout, read).await {
-                    return outcome;
-                }
-            }
-            self.announce_backlog();
-            timeout *= 2;
-        }
-    }
-
-    /// Tells the state which of the payments that are due it is going to read next.
-    fn announce_backlog(&mut self) {
-        let polled = self.open.end + self.batch.len() as u64;
-        let end =
-            self.arrivals.due_by(self.shared.now()).min(self.open.end + MAX_PREFETCH_PAYMENTS);
-        let ahead = self.prefetched.max(polled)..end;
-        if !ahead.is_empty() {
-            let payments: Vec<_> = ahead.map(|position| self.input.payment(position)).collect();
-            self.state.prefetch(&payments);
-            self.prefetched = end;
-        }
     }
 
     fn time_reads(&mut self, end: u64, reached_node: bool) {

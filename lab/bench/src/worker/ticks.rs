@@ -3,20 +3,21 @@
 //! A task leaves the ticks for whatever may make it wait: a commit, a backlog, a stalled read. So it
 //! delays no other.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use futures::{Stream, StreamExt, future};
 use tidemark_client::{Error, Waits};
 use tidemark_payments::{Payment, State};
 use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_local;
-use tokio::time::{sleep_until, timeout_at};
+use tokio::time::sleep_until;
 
+use super::due_payments::DuePayments;
 use super::shared::Shared;
 use super::task_loop::TaskLoop;
-use crate::constants::READ_STALL;
 
 /// A read's answers, and whether it had to wait for them.
 pub(super) type Outcome<S> = Result<(<S as State>::Answers, bool), Error>;
@@ -27,6 +28,9 @@ pub(super) trait ReadAll: State<Error = Error> + Sized + 'static {
     fn read_all(
         tasks: Vec<Joined<Self>>,
     ) -> impl Stream<Item = (Joined<Self>, Outcome<Self>)> + Unpin + 'static;
+
+    /// Shows it the task's input. An embedded store has no use for that.
+    fn set_backlog(&mut self, _: Arc<DuePayments>) {}
 
     /// What the task has waited for so far. An embedded store does not say.
     fn waits(&self) -> Waits {
@@ -39,8 +43,6 @@ pub(super) struct Ticks<S: ReadAll> {
     /// They wait for the next tick.
     joined: RefCell<Vec<Joined<S>>>,
     has_joined: Notify,
-    /// The task that was last found behind.
-    last_behind: Cell<Option<u32>>,
 }
 
 /// A task that the ticks run. It goes back to its own loop when this is dropped.
@@ -74,14 +76,8 @@ impl<S: ReadAll> Drop for Joined<S> {
 
 impl<S: ReadAll> Ticks<S> {
     pub fn new(shared: Rc<Shared>) -> Rc<Self> {
-        let (joined, has_joined, last_behind) = Default::default();
-        Rc::new(Self { shared, joined, has_joined, last_behind })
-    }
-
-    /// For a `task` that is about to read a batch of its backlog: whether no other has done so since its last.
-    /// Otherwise those keep the worker busy while it waits, and a prefetch would only cost CPU.
-    pub fn is_alone_behind(&self, task: u32) -> bool {
-        self.last_behind.replace(Some(task)) == Some(task)
+        let (joined, has_joined) = Default::default();
+        Rc::new(Self { shared, joined, has_joined })
     }
 
     /// Runs `task` from the next tick on, until it has something else to do.
@@ -123,8 +119,7 @@ impl<S: ReadAll> Ticks<S> {
                 }
             };
             if are_late {
-                let rest = reads.for_each(|read| future::ready(_ = finish(read)));
-                spawn_local(timeout_at(shared.origin() + now + READ_STALL, rest));
+                spawn_local(reads.for_each(|read| future::ready(_ = finish(read))));
             }
         }
     }

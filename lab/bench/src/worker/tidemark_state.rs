@@ -2,13 +2,15 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use futures::{Stream, StreamExt};
 use tidemark_client::{
-    Direction, Error, PendingCommit, ReadBatch, Task, Timestamp, Waits, read_all,
+    Backlog, Direction, Error, PendingCommit, ReadBatch, Task, Timestamp, Waits, read_all,
 };
 use tidemark_payments::{Answers, HISTORY_ROWS, Payment, State, Table};
 
+use super::due_payments::DuePayments;
 use super::ticks::{Joined, Outcome, ReadAll};
 use crate::stores::store;
 
@@ -26,12 +28,26 @@ impl TidemarkState {
     fn queries(&self, payments: &[Payment]) -> Found {
         let mut batch = self.1.take();
         batch.clear();
-        for Payment { id, card, .. } in payments {
-            batch.get(store(Table::Seen), id);
-            batch.get(store(Table::Profile), card);
-            batch.prefix(store(Table::History), card, Direction::Reverse, HISTORY_ROWS);
-        }
+        payments.iter().for_each(|payment| add_reads(&mut batch, payment));
         Found(batch, self.1.clone())
+    }
+}
+
+fn add_reads(batch: &mut ReadBatch, Payment { id, card, .. }: &Payment) {
+    batch.get(store(Table::Seen), id);
+    batch.get(store(Table::Profile), card);
+    batch.prefix(store(Table::History), card, Direction::Reverse, HISTORY_ROWS);
+}
+
+struct Upcoming(Arc<DuePayments>);
+
+impl Backlog for Upcoming {
+    fn is_behind(&self) -> bool {
+        self.0.is_behind()
+    }
+
+    fn add_next_reads(&self, batch: &mut ReadBatch) {
+        self.0.take().for_each(|payment| add_reads(batch, &payment));
     }
 }
 
@@ -48,11 +64,6 @@ impl State for TidemarkState {
                 outcome => return outcome.map(|()| found),
             }
         }
-    }
-
-    fn prefetch(&mut self, payments: &[Payment]) {
-        let queries = self.queries(payments);
-        self.0.prefetch_batch(&queries.0);
     }
 
     fn put(&mut self, table: Table, key: &[u8], value: &[u8], time_ms: u64) -> Result<(), Error> {
@@ -73,6 +84,10 @@ impl State for TidemarkState {
 }
 
 impl ReadAll for TidemarkState {
+    fn set_backlog(&mut self, due: Arc<DuePayments>) {
+        self.0.set_backlog(Upcoming(due));
+    }
+
     fn waits(&self) -> Waits {
         self.0.waits()
     }
