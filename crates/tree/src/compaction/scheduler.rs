@@ -290,10 +290,7 @@ impl CompactionScheduler {
             resources.gets.wait_for_background_queue().await;
         }
         let buffer_bytes = compaction_buffer_bytes(resources, &inputs, 0);
-        let grant = resources
-            .compactions
-            .acquire(&io.paths.partition.task.job, input_bytes, buffer_bytes)
-            .await;
+        let grant = resources.compactions.acquire(input_bytes, buffer_bytes).await;
         let began = resources.env.now();
         let _running = resources.compactions.running.add(1);
         let files = inputs.iter().flat_map(|run| &run.files);

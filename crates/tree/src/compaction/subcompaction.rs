@@ -46,12 +46,12 @@ pub async fn compact_in_parts(
         let (manifest, runs, rules) = (manifest.clone(), runs.clone(), rules.clone());
         let (io, grant) = (manifest.io.clone(), first_grant.take());
         io.spawn_on(if is_compaction { Pool::Compaction } else { Pool::Flush }, async move {
-            let (resources, job) = (&manifest.io.resources, &manifest.io.paths.partition.task.job);
+            let resources = &manifest.io.resources;
             let buffer_bytes = compaction_buffer_bytes(resources, &runs, 0);
             let grant = match grant {
                 Some(grant) => grant,
                 None if !is_compaction => resources.buffers.merges.acquire(buffer_bytes).await,
-                None => resources.compactions.acquire(job, input_bytes(&runs), buffer_bytes).await,
+                None => resources.compactions.acquire(input_bytes(&runs), buffer_bytes).await,
             };
             let no_stage = |_| ready(Ok(()));
             compact(&manifest, (runs, &keys), NewRows::default(), &rules, cause, grant, no_stage)

@@ -2,9 +2,6 @@
 
 use std::sync::Arc;
 
-use tidemark_limits::FairQueue;
-use tidemark_protocol::Name;
-
 use super::background_buffer_limits::BufferLimit;
 use super::memory_budget::{Class, Grant, MemoryBudget};
 use super::metrics::Gauge;
@@ -25,7 +22,7 @@ pub fn with_fitting_files(config: Config) -> Config {
 
 /// Each size class has a queue of its own, so a small compaction never waits behind a large one.
 pub struct CompactionLimiter {
-    size_classes: [(FairQueue<Name>, BufferLimit); COMPACTION_SIZE_CLASSES],
+    size_classes: [BufferLimit; COMPACTION_SIZE_CLASSES],
     file_bytes: u64,
     /// The input of the compactions that are waiting or running.
     pub debt_bytes: Gauge,
@@ -40,10 +37,7 @@ impl CompactionLimiter {
     pub fn new(config: &Config, memory: &Arc<MemoryBudget>, overdue: &Gauge) -> Self {
         Self {
             size_classes: std::array::from_fn(|_| {
-                (
-                    FairQueue::default(),
-                    BufferLimit::new(memory, Class::Background).urgent_while(overdue),
-                )
+                BufferLimit::new(memory, Class::Background).urgent_while(overdue)
             }),
             file_bytes: config.file_bytes as u64,
             debt_bytes: Gauge::default(),
@@ -52,12 +46,10 @@ impl CompactionLimiter {
         }
     }
 
-    pub async fn acquire(&self, job: &Name, input_bytes: u64, buffer_bytes: u64) -> Grant {
+    pub async fn acquire(&self, input_bytes: u64, buffer_bytes: u64) -> Grant {
         let files = input_bytes / self.file_bytes.max(1);
         let class =
             files.checked_ilog(COMPACTION_SIZE_CLASS_RATIO).map_or(0, |size| size as usize + 1);
-        let (queue, limit) = &self.size_classes[class.min(self.size_classes.len() - 1)];
-        let _front = queue.enter(job).await;
-        limit.acquire(buffer_bytes).await
+        self.size_classes[class.min(self.size_classes.len() - 1)].acquire(buffer_bytes).await
     }
 }
