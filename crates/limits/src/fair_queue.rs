@@ -10,7 +10,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tidemark_env::Class;
 use tokio::sync::oneshot;
 
-use crate::order::{Ahead, Claim, Entered, Order, usable};
+use crate::order::{Ahead, Claim, Entered, LIGHT_PART, Order, usable};
 
 /// The free permits are counted in the [`Order`].
 const IN_ORDER: u64 = u64::MAX;
@@ -71,6 +71,11 @@ impl<K: Ord + Clone + Send + 'static> FairQueue<K> {
         self.capacity
     }
 
+    /// How many of those several claims of [`Class::Backlog`] may hold.
+    pub fn capacity_of_backlog(&self) -> u64 {
+        self.capacity - self.capacity / LIGHT_PART
+    }
+
     /// How many [`FairQueue::try_enter`] could take.
     pub fn available(&self) -> u64 {
         self.available_to(Class::Upkeep)
@@ -82,11 +87,6 @@ impl<K: Ord + Clone + Send + 'static> FairQueue<K> {
             IN_ORDER => self.shared.lock().available(class),
             free => usable(class, free, self.capacity),
         }
-    }
-
-    /// Whether two users have met since nobody last waited.
-    pub fn is_contested(&self) -> bool {
-        self.shared.state.lock().is_contested
     }
 
     /// Waits for `user`'s turn, and for one permit.
@@ -195,6 +195,20 @@ impl Future for Ticket {
 }
 
 impl Front {
+    /// How many it has.
+    pub fn permits(&self) -> u64 {
+        self.permits
+    }
+
+    /// These permits, which did not queue, together with `earlier` ones of the same queue.
+    pub fn with(mut self, earlier: Option<Self>) -> Self {
+        let Some(mut all) = earlier else { return self };
+        all.permits += self.permits;
+        all.held.iter().for_each(|held| _ = held.fetch_add(self.permits, Relaxed));
+        self.queue = None;
+        all
+    }
+
     /// Gives back what it has beyond `permits`.
     pub fn shrink_to(&mut self, permits: u64) {
         if permits < self.permits {
@@ -205,7 +219,7 @@ impl Front {
     fn give_back(&mut self, queue: Option<Arc<dyn Release>>, permits: u64) {
         self.permits -= permits;
         self.held.iter().for_each(|held| _ = held.fetch_sub(permits, Relaxed));
-        queue.expect("it has not been dropped").release(permits);
+        queue.into_iter().for_each(|queue| queue.release(permits));
     }
 }
 
@@ -275,6 +289,16 @@ mod tests {
             assert!(visit.now_or_never().is_some());
             assert_eq!(take_all().len(), most);
         }
+    }
+
+    #[test]
+    fn permits_that_are_added_to_a_front_go_back_with_it() {
+        let queue = FairQueue::new(4);
+        let first = queue.enter(&'a').now_or_never();
+        let all = queue.try_enter(2).unwrap().with(first);
+        assert_eq!((all.permits(), queue.available()), (3, 1));
+        drop(all);
+        assert_eq!(queue.available(), 4);
     }
 
     #[test]

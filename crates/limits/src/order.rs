@@ -17,7 +17,7 @@ use crate::FairShare;
 /// While users compete, each may hold as much as it leaves free. So a newcomer's request for half fits at once.
 const HEADROOM: FairShare = FairShare::new(1);
 /// Backlogs leave this part of the permits to light work.
-const LIGHT_PART: u64 = 4;
+pub(crate) const LIGHT_PART: u64 = 4;
 
 /// What a piece of work asks for, and for whom.
 #[derive(Clone, Debug)]
@@ -56,7 +56,7 @@ pub(crate) struct Order<K, W> {
     arrivals: u64,
     /// Empty once the queue has been idle.
     users: BTreeMap<Option<K>, User<W>>,
-    pub is_contested: bool,
+    is_contested: bool,
 }
 
 /// A claim's class, what its task had been charged before it, and its number.

@@ -21,7 +21,7 @@ use crate::membership::Membership;
 use crate::orphan_scan::OrphanScanner;
 use crate::owner_requests::OwnerRequests;
 use crate::read::{
-    FilterReader, Found, Read, ReadRequest, Reader, Slot, StreamGate, StreamViews, in_turns,
+    FilterReader, Found, Read, ReadRequest, Reader, Slot, StreamGate, StreamViews, in_backlog,
     prefetch_replicas,
 };
 use crate::registry::Registry;
@@ -78,23 +78,21 @@ impl Session {
         let began = node.env.now();
         let times = [self.arrival.lock().unwrap_or(began), began];
         let request = read.request()?;
-        if node.reader.scheduler.is_light(&request, node.reader.miss_limiter.has_room()) {
+        if node.reader.scheduler.is_light(&request) {
             let found = &mut Found::default();
             return self.run(&node, (&read, &request), (Slot::default(), found), times).await;
         }
         let slot = node.reader.scheduler.queue(&self.gate, &request);
-        let (env, account) = (node.env.clone(), node.forest.cpu_account(request.job));
-        let gives_way = slot.gives_way();
+        let thread = (node.env.clone(), node.forest.cpu_account(request.job));
         drop(request);
-        let run = async move {
+        let run = move |slot| async move {
             let mut found = Found::default();
             let answer =
                 self.run(&node, (&read, &read.request()?), (slot, &mut found), times).await;
             // Nothing else counts the answer until this connection next runs, which may be after many more.
             answer.map(|answer| (answer, found))
         };
-        let run = in_turns(env.clone(), (account, gives_way), run);
-        Ok(env.spawn_on(Pool::Backlog, run).await?.0)
+        Ok(in_backlog(thread, slot, run).await?.0)
     }
 
     /// Times reads from their `arrival`. One that may wait for an offset would distort the figures.

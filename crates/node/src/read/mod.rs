@@ -5,8 +5,10 @@
 //! `miss_limiter` bounds the lookups that wait for object storage, `pinned_views` keeps the source of
 //! a long scan, and `standby_gate` decides when a standby answers for its primary. `dead_row_progress`
 //! serves callers that cannot take a page without rows. `filter_reader` gives owners the files' filters.
-//! The `scheduler` lets light reads run at once, and queues the others by task. The streams of `floods` are stopped.
+//! The `scheduler` gives reads their memory. Light ones run at once, and the `backlog` queues by task.
+//! The streams of `floods` are stopped.
 
+mod backlog;
 mod dead_row_progress;
 mod filter_reader;
 mod floods;
@@ -19,6 +21,7 @@ mod scheduler;
 mod source;
 mod standby_gate;
 
+pub(crate) use self::backlog::in_backlog;
 pub(crate) use self::dead_row_progress::DeadRowProgress;
 pub(crate) use self::filter_reader::FilterReader;
 pub(crate) use self::floods::StreamGate;
@@ -27,6 +30,6 @@ pub(crate) use self::miss_limiter::MissLimiter;
 pub(crate) use self::pinned_views::{StreamViews, ViewQuota};
 pub(crate) use self::reader::Reader;
 pub(crate) use self::request::ReadRequest;
-pub(crate) use self::scheduler::{Scheduler, Slot, in_turns};
+pub(crate) use self::scheduler::{Scheduler, Slot};
 pub(crate) use self::source::{Sources, prefetch_replicas};
 pub(crate) use self::standby_gate::StandbyGate;

@@ -110,12 +110,13 @@ impl Sources {
                 && !meta.without_log
                 && (at_least.max(meta.ready_at)..=meta.offset).contains(&offset)
         };
-        if !will_do(own) || !self.gate.admits_reader(replica).await {
+        if !will_do(own) {
             return None;
         }
         // Only storage knows of a drop or a restore that this replica has missed. It is not refreshed, since the
         // owner's reads would turn to files that are not here.
-        let stored = self.forest.inspect(replica.id.clone()).await.ok()??.meta?;
+        let inspect = async { self.forest.inspect(replica.id.clone()).await.ok()??.meta };
+        let stored = self.gate.admit_reader(replica, inspect).await?;
         will_do(&stored).then(|| Source {
             view: view.clone(),
             offset,

@@ -9,6 +9,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::try_join;
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tidemark_cluster::Role;
 use tidemark_env::{Env, Instant};
@@ -16,7 +18,7 @@ use tidemark_protocol::{Reason, Refusal, TaskId, key_hash};
 use tidemark_tree::Warmth;
 
 use crate::Config;
-use crate::constants::{READ_PROBE_TIMEOUT, SILENT_PRIMARY_TTL};
+use crate::constants::{LATE_PROBE, READ_PROBE_TIMEOUT, SILENT_PRIMARY_TTL};
 use crate::membership::Membership;
 use crate::registry::Replica;
 use crate::standby::{PrimaryProbe, StandbyWaker};
@@ -73,12 +75,23 @@ impl StandbyGate {
         if tree.has_files() { Ok(()) } else { Box::pin(self.refuse_unless_silent(task)).await }
     }
 
-    /// Each such read takes a GET, so none is admitted while the owners' misses and the claims queue for theirs.
-    pub(super) async fn admits_reader(&self, replica: &Replica) -> bool {
+    /// Gives the outcome of the reader's `check` in storage, if the primary is silent. That takes a GET, so none is
+    /// admitted while the owners' misses and the claims queue for theirs. It runs beside a probe that is late.
+    pub(super) async fn admit_reader<T>(
+        &self,
+        replica: &Replica,
+        check: impl Future<Output = Option<T>>,
+    ) -> Option<T> {
         let task = &replica.id.task;
-        self.member.role(task) != Role::None
-            && self.refuse_unless_silent(task).await.is_ok()
-            && !replica.tree.storage_gets_are_queued()
+        if self.member.role(task) == Role::None {
+            return None;
+        }
+        let silence = self.refuse_unless_silent(task).map_err(drop).shared();
+        let check = async {
+            self.env.timeout(LATE_PROBE, silence.clone()).await.unwrap_or(Ok(()))?;
+            if replica.tree.storage_gets_are_queued() { Err(()) } else { check.await.ok_or(()) }
+        };
+        Some(try_join(silence.clone(), check).await.ok()?.1)
     }
 
     /// As [`Self::refuse_if_primary_alive`], but caches a silence, so that only the first reads wait.
