@@ -63,9 +63,25 @@ So 96 cost 6% of the reads, and 22% beside writes. 384 gives more, but is over t
 - **An ordinary job pays nothing that we could measure.** `peak --scale 0.02`, both builds at once: 23,000 and 22,800 payments a core-second on tmpfs, and 18,100 for both on a disk. `failover` gave 0.5 to 3% more in four pairs.
   Twelve fresh draws of `shapes` gave 0.94 to 1.15 times the records a core-second, and 0.99 in the median. Of the three that were overloaded, one committed 39% more, and the others 3 and 10% less.
 - **A worker that is behind pays more.** It took 6.3 µs a payment with whole batches, 7.2 with split ones, and 9.3 with announced ones. Split answers wait in a table, and an announced query is looked up twice.
-  No function has over a twentieth of that profile, but for copies. So the benchmark announces only while one task of a worker is behind, and the manual advises the same.
+  No function has over a twentieth of that profile, but for copies. So the client prefetches only while one task of a thread is behind.
 - **The standby may be in another zone.** So it gets reads only from a task that has had some under way for most of the time, while its primary takes over 5 ms. Under overload of all nodes it changed nothing: 55,500 payments a second with it, and 56,300 without.
 - **A flood gains nothing.** Beside gets, batches and scans over 1 and 64 connections, `noisy_job`'s quiet job had a p99 of 6.0 to 9.1 ms, and 6.4 to 9.9 before. Its flood sends no packed reads, so those stay on their connections' threads.
+
+## The client prefetches by itself
+
+The rule for announcing was in the benchmark, so a user's job did not get it. And to prefetch beside a stalled read, a job had to drop that and look all its keys up again.
+A job now gives its task a `Backlog` once. The client asks that for the next reads when the task is its thread's only one behind, and beside a read that stalls.
+
+| option | why not |
+| --- | --- |
+| No word from the job at all. | No client knows the keys of records that it has not seen. A job that gives all its polled records in one batch needs nothing, but its work and the node's do not overlap. |
+| A callback with each read. | `read_all`, `get` and `read` would each need a second form. |
+| "Alone" for each client, and not each thread. | Two hot tasks on two threads would both wait. |
+
+Kafka Streams and Flink need no such rule. They prefetch for all polled records, and the Java client has the same splitting and overflow.
+
+**On 48 machines** with 2,000 tasks and more load than they could take, standbys seemed to get only 2% of the lookups. That was a count of requests over a count of lookups: they got 27% of the requests.
+Nodes served 20,000 to 55,000 lookups a second, as their hosts took more or less of them. The median one made 50,700 disk reads a second, of the 55,000 to 60,000 that a sound disk gave. So the rule was left as it is.
 
 ## Not built
 

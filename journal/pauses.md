@@ -65,4 +65,4 @@ At `7c0c9c96`, move p99 was **2.02 s.** Read p99 was 0.9 to 1.6 s for three seco
 | Answer the open before it is durable. | 0.3 s on idle cores. On full ones an earlier prototype made moves slower, and it breaks rule 1. | no |
 
 **What stands in the way is CPU.** A move stops all work for the 0.4 to 0.7 s of its opens, and a machine that is 95% busy must then make that up. Lookups also rise further than blindness explains, which is to about 2.3 million:
-the job drops a read that has stalled, in order to announce its backlog, and then asks again. The next steps are a way to prefetch beside a running read, and opens that share one write.
+the job drops a read that has stalled, in order to announce its backlog, and then asks again. The next steps are a way to prefetch beside a running read, which [was built later](hot-task.md#the-client-prefetches-by-itself), and opens that share one write.

@@ -33,6 +33,7 @@ The median until the failover was 0.13 s after a kill, and 0.16 after a freeze, 
 **What that run also showed.** After the failover every read still took 26 ms: the former standby always answered, so the client never looked for the new primary. It now does.
 
 **What stands in the way of 0.25 s in every case:** after a freeze, a read waits 25 ms, then 100 ms for the probe unless one has failed in the last 0.7 s, and then for the GET.
+**Later** the GET begins once the probe is 10 ms late, and runs beside it. By arithmetic that makes at most 0.235 s with that storage. It was not timed again.
 
 **Whom it does not help.** A reader that names the offset of its last answer, on a busy partition, is mostly ahead of what is durable. Only the owner has those records.
 

@@ -3,7 +3,7 @@
 **Decision.** Nodes read their sockets at all times. A small read of a task that is within its share runs at once. Any other waits in one queue, by job and then by task, and runs on threads of its own.
 One pure function, `limits/order`, ranks the waiters there, at the disk and for the memory of lookups. No thread has a low priority: work that can wait offers its core to others, until it falls due.
 
-**It is not the one queue that was designed.** It replaced the read window, the placing of large reads and the threads' niceness. [Five other limiters stay](#what-it-did-not-replace).
+**It is not the one queue that was designed.** It replaced the read window, the placing of large reads and the threads' niceness, and later [the pools of running lookups and of results](#one-pool-for-running-reads). [Other limiters stay](#what-it-did-not-replace).
 **Light tasks miss their target of 1%, and the rate under overload has fallen, by about a fifth.**
 
 All runs here had five cores of a 32-core machine whose other cores were busy, and release builds without LTO. The same build's capacity moved by up to a third within minutes.
@@ -24,8 +24,8 @@ Each figure is one run. "Before" is `3931d6fc`. No answer was wrong in any.
 
 - **A read's cost** is known before it runs: its lookups, and a sixteenth of the rows that its ranges may give.
 - **A task's share** is four times what each of its job's waiting tasks gets. So it needs no estimate of the node's capacity, and while no read waits it costs one atomic load.
-- **The backlog has two slots for each thread,** and eight at least. A read that waits for one holds only its request. One that needs object storage gives its slot back.
-- **It has one thread for each 64 MiB of memory,** and no more than `--threads`. That bounds the answers that [wait for their connections](#answers-that-nothing-counted).
+- **The backlog has two slots for each thread,** and eight at least. A slot is a part of one pool of memory. A read that waits for one holds only its request. One that needs object storage gives its slot back.
+- **It has one thread for each 64 MiB of memory,** and no more than `--threads`. So a slot is large enough for a wave.
 - **A backlog leaves a quarter** of the disk's queue and of the lookups' memory to light reads, which also pass its waiters.
 - **The backlog yields its core** after each 0.5 ms, but only once more tasks wait than it has threads, or in a flood.
 - **A stream is stopped only by a flood:** when its task has 4,096 lookups waiting, or its job a 32nd of the memory.
@@ -132,6 +132,24 @@ Before the scheduler both steps were in one poll. Now a read keeps its slot and 
 | --- | --- | --- |
 | before | **132,** 126, 118, **130,** 127, 121 | 115, 109, 109, **130,** 112, 107 |
 | after | 108 to 111 in six | 107 to 111 in six |
+
+## One pool for running reads
+
+A read of the backlog queued for a slot, then for each wave's blocks, and took permits for its results from a third pool. Now one queue holds all that memory, 3/32 of the node's, and a slot is a part of it.
+A read that has its slot grows without waiting, or runs a smaller wave, or replies with what it has. So nothing waits for the pool while it holds some.
+
+| option | why not |
+| --- | --- |
+| Each slot has a fixed part, and never grows. | A read that is alone would have waves of a ninth of the pool. Not built. |
+| One pool for results and for reads that wait for a miss permit. | A cold node's line would fill it, and every warm batch would stop after 64 lookups. Not built. |
+| One queue for misses, with few misses as its light class. | Under a full budget of GETs there are always some, so cold tasks would get no turn. Not built. |
+
+**What a test caught.** Eight cold reads that begin together have small waves, and each then passed for a wave with few misses. A wave's misses are now scaled by what it has deferred.
+
+**One wave at a time was a cliff.** It was the rule once the ledger had nearly run out. In `failover` on 32 cores, every pause of over 60 ms that was left came in a second in which that rule held, and each time only for grants that were not filled.
+Those no longer count as a shortage, and in a real one reads share an eighth of the pool. That is 1.2% of the memory, within the margin.
+
+Compactions had two queues by job, one before the other. One is gone.
 
 ## What it did not replace
 
