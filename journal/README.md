@@ -193,7 +193,8 @@ either what was chosen or a target that was missed.
 | [credentials](credentials.md) | What happens when the source of the bucket's keys fails? | They are refreshed in the background, and the last ones stay in use. |
 | [other-storage](other-storage.md) | How is a mistake of storage told from an outage, and what do other servers need? | An HTTP client of ours sees each failure. It also replaces connections that have gone silent. |
 | [lost-placement](lost-placement.md) | How is a lost placement replaced, without two primaries? | By a command that revokes every lease, while the nodes run. |
-| [format-version](format-version.md) | How does the stored format change, without an older node ever reading it? | An operator raises the placement's first byte, and a marker outlasts the placement. |
+| [format-version](format-version.md) | How does the stored format change, without an older node ever reading it? | It is the placement's first byte, and a marker outlasts the placement. Until format 4 an operator raised it while nodes ran. |
+| [migration](migration.md) | How do buckets of formats 1 to 3 come to bundles? | By one restart of all nodes. Each slot's first primary freezes its old manifests, and commits them. |
 | [cluster-id](cluster-id.md) | How is a cluster told from one on a copy of its bucket, and from its successor? | By an id that a new founder draws. Clients take a new one only from a seed. |
 | [bundles](bundles.md) | How can requests and recoveries follow nodes, and not partitions? | A node commits immutable, numbered bundles, and then looks for its seal. 40,960 partitions then cost $461 a month in requests, and not $37,000. |
 | [damaged-bundles](damaged-bundles.md) | What happens when a bundle loses one copy, or both? | A scrub treats it as a wasteful one. With no copy left, an operator gives up only the partitions that it may have changed. |

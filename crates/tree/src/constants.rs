@@ -243,9 +243,10 @@ pub const MODEST_MANIFEST_BYTES: u64 = 16 << 20;
 
 // Garbage collection
 
-/// The first generation and owner's epoch of a partition that is made in a migrated bucket. An old node that wakes may
-/// make the same one, count both from 1, and delete its files up to that generation.
-pub const FIRST_AFTER_MIGRATION: u64 = 1_000_000;
+/// A partition that is made in a migrated bucket counts its generations and its owners' epochs from here. An old node
+/// that wakes may make the same one, count both from 1, and delete its files up to that generation. The low 16 bits are
+/// zero, since the Kafka Streams client makes producers' epochs of them.
+pub const FIRST_AFTER_MIGRATION: u64 = 1 << 20;
 /// A claim waits this long for the listing that shows missing SSTs, and then leaves that to later.
 pub const CLAIM_LISTING_TIMEOUT: Duration = Duration::from_secs(5);
 /// Without a listing, it looks for this many of its files at a time.

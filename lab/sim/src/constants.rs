@@ -29,6 +29,11 @@ pub const FIRST_FILTER_SEED: u64 = 5_000_000_000_000;
 pub(crate) const NEW_IDS_AND_KEYS: [usize; 2] = [40, 8];
 /// Seeds from this one on have a family. Every other one has a stream job's keys, and some make backups or load filters.
 pub const FIRST_FAMILY_SEED: u64 = 6_000_000_000_000;
+/// Seeds from this one on begin with the migration of a bucket of format 2 or 3. One in four has a stream job's keys,
+/// and another makes backups.
+pub const FIRST_UPGRADE_SEED: u64 = 8_000_000_000_000;
+/// The longest that their jobs run before that.
+pub(crate) const BEFORE_AN_UPGRADE: Duration = Duration::from_secs(25);
 /// Seeds from this one on also have nodes that are alive, but slow or out of reach.
 pub const FIRST_HALF_WORKING_SEED: u64 = 9_000_000_000_000;
 /// From this one on, each such fault slows a node's storage by just so much, and for so long, that it is

@@ -22,12 +22,14 @@ mod rng;
 mod run;
 mod trace;
 mod trimmed_replay;
+mod upgrade;
 mod world;
 
 pub use crate::batch::Batch;
 pub use crate::constants::{
     FIRST_BACKUP_SEED, FIRST_FAMILY_SEED, FIRST_FILTER_SEED, FIRST_HALF_WORKING_SEED,
     FIRST_SLOW_STORAGE_SEED, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED,
+    FIRST_UPGRADE_SEED,
 };
 pub use crate::faults::fault_names;
 pub use crate::run::{Outcome, run, run_verbosely};

@@ -7,7 +7,7 @@ use tidemark_protocol::{Family, Member, PartitionId, Prefix, Settings, Tag, Task
 use tidemark_tree::Warmth;
 
 use crate::actors::StreamKeys;
-use crate::constants::{MAX_NODES, RETENTIONS_MS};
+use crate::constants::{BEFORE_AN_UPGRADE, MAX_NODES, RETENTIONS_MS};
 use crate::faults::Fault;
 use crate::rng::SeededRng;
 
@@ -208,6 +208,12 @@ impl Plan {
     pub(crate) fn with_half_working_nodes(self) -> Self {
         let (nodes, fault_gap) = (self.nodes.max(2), self.fault_gap * 3);
         Self { has_half_working_nodes: true, nodes, fault_gap, ..self }
+    }
+
+    /// See [`crate::upgrade`].
+    pub(crate) fn with_upgrade(mut self) -> Self {
+        self.node.cluster.may_upgrade = true;
+        Self { active: self.active + BEFORE_AN_UPGRADE, ..self }
     }
 
     pub(crate) fn partitions(&self) -> impl Iterator<Item = Partition> + use<> {

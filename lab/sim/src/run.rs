@@ -77,6 +77,9 @@ async fn story(world: &Arc<World>) {
     if world.plan.has_half_working_nodes {
         world.simulator.detach(crate::half_working::run(world.clone(), world.active.add_one()));
     }
+    if world.plan.node.cluster.may_upgrade {
+        crate::upgrade::go_back_to_an_earlier_format(world).await;
+    }
     faults::run_nemesis(world).await;
     convergence::check(world).await;
     teardown::drop_before_a_restart(world).await;

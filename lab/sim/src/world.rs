@@ -6,7 +6,7 @@ use crate::actors::{Nodes, Operator, Workers};
 use crate::constants::{
     FIRST_BACKUP_SEED, FIRST_FAMILY_SEED, FIRST_FILTER_SEED, FIRST_HALF_WORKING_SEED,
     FIRST_SLOW_STORAGE_SEED, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED,
-    MAX_DEAD_ROWS, PIECE_BYTES,
+    FIRST_UPGRADE_SEED, MAX_DEAD_ROWS, PIECE_BYTES,
 };
 use crate::failpoints::Failpoints;
 use crate::faults::ActiveFaults;
@@ -58,6 +58,9 @@ impl World {
                 Plan { slows_only_storage: true, ..plan.with_half_working_nodes() }
             }
             FIRST_HALF_WORKING_SEED.. => plan.with_half_working_nodes(),
+            FIRST_UPGRADE_SEED.. if seed % 4 == 1 => plan.for_streams(&rng).with_upgrade(),
+            FIRST_UPGRADE_SEED.. if seed % 4 == 2 => plan.for_backups().with_upgrade(),
+            FIRST_UPGRADE_SEED.. => plan.with_upgrade(),
             FIRST_FAMILY_SEED.. => match seed % 8 {
                 0 | 4 => plan,
                 2 => plan.for_backups(),

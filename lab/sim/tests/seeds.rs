@@ -2,7 +2,8 @@
 
 use tidemark_sim::{
     Batch, FIRST_BACKUP_SEED, FIRST_FAMILY_SEED, FIRST_FILTER_SEED, FIRST_HALF_WORKING_SEED,
-    FIRST_SLOW_STORAGE_SEED, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED, run,
+    FIRST_SLOW_STORAGE_SEED, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED,
+    FIRST_UPGRADE_SEED, run,
 };
 
 const SEEDS: u64 = 500;
@@ -12,6 +13,7 @@ const SNAPSHOT_SEEDS: u64 = 60;
 const BACKUP_SEEDS: u64 = 40;
 const FILTER_SEEDS: u64 = 60;
 const FAMILY_SEEDS: u64 = 48;
+const UPGRADE_SEEDS: u64 = 40;
 const HALF_WORKING_SEEDS: u64 = 80;
 const SLOW_STORAGE_SEEDS: u64 = 20;
 
@@ -208,6 +210,13 @@ const FAMILY_SITUATIONS: &[&str] = &[
     "takeover",
 ];
 
+const UPGRADE_SITUATIONS: &[&str] = &[
+    "old manifest copied back",
+    "old node commits ahead of the migration",
+    "old node meets a frozen manifest",
+    "old node meets a later spare",
+];
+
 const HALF_WORKING_SITUATIONS: &[&str] = &[
     "node found unreachable",
     "node's storage found failing",
@@ -260,6 +269,11 @@ fn no_seed_has_an_owners_filter_hide_a_row() {
 #[test]
 fn no_seed_with_a_family_breaks_a_promise() {
     assert_sound(FIRST_FAMILY_SEED, FAMILY_SEEDS, FAMILY_SITUATIONS.iter().copied());
+}
+
+#[test]
+fn no_seed_with_a_migration_breaks_a_promise() {
+    assert_sound(FIRST_UPGRADE_SEED, UPGRADE_SEEDS, UPGRADE_SITUATIONS.iter().copied());
 }
 
 #[test]

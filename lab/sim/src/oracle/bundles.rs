@@ -211,6 +211,19 @@ impl Facts {
         self.entries.get(partition).map(|(_, entry)| entry.manifest.clone())
     }
 
+    /// For a bucket that has gone back to an earlier format. Gives the last manifests.
+    pub(crate) fn forget_bundles(&mut self) -> Vec<(PartitionId, Bytes)> {
+        let (mut entries, undecided_ms) = (std::mem::take(&mut self.entries), self.undecided_ms);
+        entries.values_mut().for_each(|(_, entry)| Arc::make_mut(entry).pieces.clear());
+        *self = Self { entries, undecided_ms, ..Self::default() };
+        self.entries.iter().map(|(id, (_, entry))| (id.clone(), entry.manifest.clone())).collect()
+    }
+
+    /// False until its slot is migrated.
+    pub(crate) fn is_in_a_bundle(&self, partition: &PartitionId) -> bool {
+        self.entries.get(partition).is_some_and(|(slot, _)| self.terms.contains_key(slot))
+    }
+
     /// Whether it has registered, and has no seal.
     pub(crate) fn can_commit(&self, author: Author) -> bool {
         self.members.get(&author).is_some_and(|member| !member.is_sealed)
@@ -227,7 +240,8 @@ impl Facts {
         let mut needed = BTreeSet::new();
         for (slot, entry) in self.entries.values() {
             let places = entry.pieces.iter().filter_map(|(_, piece)| piece.place());
-            let authors = places.map(|it| it.bundle.author).chain([self.terms[slot].1]);
+            let authors =
+                places.map(|it| it.bundle.author).chain(self.terms.get(slot).map(|it| it.1));
             needed.extend(authors.map(|author| (*slot, author)));
         }
         needed
@@ -266,7 +280,9 @@ pub(crate) fn check_successor(world: &World) {
         if matches!(facts.lost_head, LostHead::Missing(_)) {
             return;
         }
-        (facts.entries.clone(), facts.damaged.len() > 1)
+        let mut decided = facts.entries.clone();
+        decided.retain(|partition, _| facts.is_in_a_bundle(partition));
+        (decided, facts.damaged.len() > 1)
     };
     let found = with_bundles(world.objects.clone(), async |_, _, bundles| {
         try_join_all(decided.keys().map(|partition| bundles.read(partition))).await

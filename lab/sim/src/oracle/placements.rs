@@ -15,6 +15,12 @@ use crate::world::World;
 #[derive(Default)]
 pub(crate) struct GivenTerms(Mutex<BTreeMap<u32, (u64, Author)>>);
 
+impl GivenTerms {
+    pub(crate) fn forget(&self) {
+        self.0.lock().clear();
+    }
+}
+
 /// Checks an object that `node` has just written.
 pub(crate) fn written(world: &World, node: &Process, path: &str) {
     if path != "cluster/placement" {

@@ -282,7 +282,11 @@ pub(crate) fn deleted(world: &World, path: &str) {
 
 /// A file of the job without a log that neither its manifest nor a snapshot has.
 pub(crate) fn any_orphan(world: &World) -> Option<String> {
-    world.objects.paths().into_iter().find(|path| is_live_without_log(world, path) == Some(false))
+    world
+        .objects
+        .paths()
+        .into_iter()
+        .find(|path| path.starts_with("files/") && is_live_without_log(world, path) == Some(false))
 }
 
 /// `None` for any other object than a file of that job.
