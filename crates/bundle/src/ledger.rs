@@ -116,6 +116,8 @@ pub struct Report {
     pub unreleased: Vec<u32>,
     /// Those of its slots that have sources, and need no bundle of theirs. In order.
     pub at_home: Vec<u32>,
+    /// The slots that it is to release, and that have never had a partition. In order.
+    pub empty: Vec<u32>,
 }
 
 impl Upload {
@@ -501,6 +503,10 @@ impl Ledger {
             let is_at_home = held.term == given.term && !held.borrows;
             if is_at_home && self.roster.sources_of(slot).next().is_some() {
                 report.at_home.push(slot);
+            }
+            let is_final = given.is_releasing && held.term == given.term;
+            if is_final && held.records.values().all(|record| record.latest.is_none()) {
+                report.empty.push(slot);
             }
         }
         report

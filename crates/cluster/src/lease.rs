@@ -147,6 +147,9 @@ pub(crate) struct Lease {
     /// Those of its slots that have sources, and need no bundle of theirs. In order.
     #[prost(uint32, repeated, tag = "52")]
     pub at_home: Vec<u32>,
+    /// The slots that it releases, and that have never had a partition. In order.
+    #[prost(uint32, repeated, tag = "53")]
+    pub empty: Vec<u32>,
 }
 
 impl Lease {

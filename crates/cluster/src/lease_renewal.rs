@@ -188,6 +188,7 @@ impl Renewer<'_> {
             warm,
             last_bundle: bundles.confirmed,
             at_home: bundles.at_home,
+            empty: bundles.empty,
         }
     }
 

@@ -34,6 +34,12 @@ pub(crate) fn next_sources(present: &Placement, slots: &[Slot], reports: &Report
         {
             sources.values_mut().for_each(|source| source.remove(number));
         }
+        // Nearly all unused slots move whenever a member comes or goes. Their next primaries have nothing to read.
+        if lease
+            .is_some_and(|it| it.acted_on >= old.since && it.empty.binary_search(&number).is_ok())
+        {
+            continue;
+        }
         // `AllSources`: the earlier ones stay.
         if new.since != old.since {
             let source =

@@ -34,7 +34,8 @@ fn new_lease() -> Lease {
 impl Model {
     fn new(nodes: usize, slots: usize) -> Self {
         let (leases, late, loaded) = Default::default();
-        let placement = Placement { format_number: Format::NEWEST.number(), ..Placement::default() };
+        let placement =
+            Placement { format_number: Format::NEWEST.number(), ..Placement::default() };
         let random = fastrand::Rng::with_seed(1);
         let (loads, sizes) = (vec![0; slots], vec![0; slots]);
         let mut model = Self { placement, leases, late, loads, sizes, random, moves: 0, loaded };
