@@ -299,6 +299,11 @@ impl Bundles {
         self.0.windows.get(path, range).await
     }
 
+    /// Whether that has the byte at `offset`, or is fetching it.
+    pub fn has_shared(&self, path: &str, offset: u64) -> bool {
+        self.0.windows.has(path, offset)
+    }
+
     /// Shows `visit` every partition that has had a commit, of these `slots` or of all. It may see some twice.
     pub async fn partitions(
         &self,

@@ -57,6 +57,12 @@ impl Windows {
         Ok(bytes.into())
     }
 
+    pub fn has(&self, path: &str, offset: u64) -> bool {
+        self.expire();
+        let start = offset - offset % WINDOW_BYTES;
+        self.kept.lock().iter().any(|it| it.start == start && it.path == path)
+    }
+
     /// Frees the memory of those that are old.
     pub fn expire(&self) {
         let now = self.env.now();

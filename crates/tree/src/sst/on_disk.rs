@@ -319,7 +319,7 @@ impl Sst {
         wanted: &ChunkSet,
         priority: Priority,
     ) -> Result<(), Error> {
-        self.io.get_permit(priority).await?;
+        self.get_permit(priority).await?;
         let bytes = self.fetch(range.clone(), priority).await?;
         let bytes = whole(bytes, &range).map_err(|problem| self.corrupt(problem))?;
         if range == (0..self.meta.size_bytes()) && !self.has_filters() {

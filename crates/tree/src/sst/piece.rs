@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_bundle::{Bundles, Piece, StoredPiece};
+use tidemark_storage::Error as StorageError;
 
 use super::Sst;
 use super::hedged_get::get_range;
@@ -112,14 +113,23 @@ impl Sst {
         piece: &Piece,
         priority: Priority,
     ) -> Result<Option<Bytes>, Error> {
-        // Its neighbours would take the memory of rows, and are merged at other times.
-        let is_alone = self.io.resources.disk.is_none() && self.io.stats.demand.is_served();
-        let get = |path: String, range| async move {
-            match priority.is_read() || is_alone {
-                true => get_range(&self.io, &path, range, priority).await,
-                false => bundles.get_shared(path, range).await,
+        let get = |path: String, range: Range<u64>| async move {
+            if !self.shares_gets(priority) {
+                return get_range(&self.io, &path, range, priority).await;
             }
+            if !bundles.has_shared(&path, range.start) {
+                let permit = self.io.get_permit(priority).await;
+                permit.map_err(|error| StorageError::Unavailable(error.to_string()))?;
+            }
+            bundles.get_shared(path, range).await
         };
         Ok(piece.read(&self.io.resources.storage, get).await?)
+    }
+
+    /// Whether it is read together with its neighbours, and so needs a GET permit only if it is the first of them.
+    pub(super) fn shares_gets(&self, priority: Priority) -> bool {
+        // Its neighbours would take the memory of rows, and are merged at other times.
+        let is_alone = self.io.resources.disk.is_none() && self.io.stats.demand.is_served();
+        self.is_piece() && !priority.is_read() && !is_alone
     }
 }

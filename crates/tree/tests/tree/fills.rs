@@ -338,3 +338,26 @@ async fn the_files_of_claims_do_not_queue_behind_the_fills_of_new_standbys() {
     let took_s = tokio::join!(claims, fill).0;
     assert!(trees.iter().all(|tree| tree.lacking_bytes() == 0) && took_s < 0.43, "{took_s} s");
 }
+
+#[tokio::test(start_paused = true)]
+async fn pieces_that_share_a_get_take_one_turn_at_the_limit_of_gets() {
+    let world = &World { piece_bytes: 64 << 10, ..World::new(1) };
+    let old = world.node(&config(), None);
+    let new = world.node(&Config { gets_per_s: 10, ..config() }, Some(Disk::new(1 << 30)));
+    let mut pairs = Vec::new();
+    for task in 0..300 {
+        pairs.push((written(tree(&old, "a", task), 0).await, tree(&new, "a", task)));
+    }
+    for published in join_all(pairs.iter().map(|(writer, _)| put(writer, 0..10))).await {
+        published.unwrap();
+    }
+    let follow = pairs.iter().map(async |(writer, standby)| {
+        while standby.follow(update(writer)).await.is_err() {}
+        filled(world, &[standby]).await;
+    });
+    assert!(world.files().await.is_empty(), "they are not all pieces");
+    // With a turn for each piece it takes 30 s.
+    let took_s = seconds(world, join_all(follow)).await;
+    assert!(took_s < 3.0, "{took_s} s");
+    assert_eq!(all_rows(&pairs[299].1.view().unwrap()).await.unwrap().len(), 10);
+}
