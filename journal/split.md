@@ -16,7 +16,7 @@ Only the last was built.
 | The same, and the command logs the rows too | | The command reads every row anyway, so it is no faster than the next. |
 | **The command divides them on their way to the changelogs** | No new request, no new format, and a clone's producer and marks. | One machine's rate, which is measured below. |
 
-So the copy's rate is the command's, and not the nodes'. What would lift that is several commands that each take some of the 16 copiers. The stop does not depend on it.
+So the copy's rate is the command's, and not the nodes'. `--share` lets up to 16 machines each take some of the copiers. Their steps and fences were already apart, so it needed no new record. Its gain was not measured, since all ran on four cores.
 
 ## What keeps the new job from starting
 

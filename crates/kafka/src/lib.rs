@@ -27,5 +27,6 @@ pub use crate::log::kafka_log::KafkaLog;
 pub use crate::positions::admin::{ChangelogState, JobPositions, PositionAnswer, TaskPosition};
 pub use crate::split::plan::SplitPlan;
 pub use crate::split::run::SplitProgress;
+pub use crate::split::share::Share;
 pub use crate::split::switch::Awaited;
 pub use crate::store_format::StoreFormat;

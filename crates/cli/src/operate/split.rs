@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use serde_json::json;
 use tidemark_backup::Target;
 use tidemark_client::{Client, Error, TaskId};
-use tidemark_kafka::{Awaited, SplitPlan, SplitProgress};
+use tidemark_kafka::{Awaited, Share, SplitPlan, SplitProgress};
 use tidemark_protocol::Name;
 
 use super::snapshot_copy::{TakenIn, copy_error, open};
@@ -27,6 +27,11 @@ pub struct Args {
     snapshot: Name,
     /// The new job's application.id
     new: Name,
+    // Lifts the limit of one machine's cores and link. Off since it takes a command on each, and one more to switch.
+    // Give it if the copy would take days. Its gain was not measured. See journal/split.md.
+    /// Copy only this share of the partitions, such as 2/4, beside commands on other machines
+    #[arg(long, value_name = "I/N")]
+    share: Option<Share>,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -37,7 +42,7 @@ pub struct Args {
 
 #[tokio::main]
 pub async fn run(
-    Args { job, snapshot, new, output, kafka, nodes }: Args,
+    Args { job, snapshot, new, share, output, kafka, nodes }: Args,
 ) -> anyhow::Result<ExitCode> {
     let (client, log) = (nodes.client()?, kafka.connect()?.expect("the parser requires --kafka"));
     let target = Target::Stores(job.clone(), None);
@@ -45,7 +50,8 @@ pub async fn run(
     source.snapshot().check_cut().map_err(log_work_error)?;
     let changelogs = source.changelogs();
     let plan = log.plan_split(&client, &new, &source.snapshot().parts, &changelogs);
-    let plan = plan.await.map_err(copy_error)?;
+    let mut plan = plan.await.map_err(copy_error)?;
+    plan.share = share;
     let (progress, names) = (plan.progress(), Names { job, new });
     tokio::select! {
         outcome = keep_running(&plan, &progress, &names, output) => outcome,
@@ -53,7 +59,7 @@ pub async fn run(
     }
     .map_err(copy_error)?;
     let (Names { job, new }, bytes) = (names, total_bytes(&progress));
-    let facts = json!({"job": new, "partitions": 2 * progress.partitions, "copied_bytes": bytes});
+    let facts = json!({"job": new, "copied_bytes": bytes});
     output.print(&facts, || {
         format!("{new} has the state of {job}, and is ready to start. Restart the producers too")
     })?;
@@ -103,6 +109,10 @@ impl Names {
             Vec::from_iter(topics.iter().map(each)).join(", ")
         };
         match awaited {
+            Awaited::FirstShare => "this waits for the first share to make the topics".into(),
+            Awaited::WholeCommand => format!(
+                "this share follows {job}. Once all do, end them, and run the command without --share"
+            ),
             Awaited::EndOfInput(topics) => format!(
                 "{new} follows {job}. To switch, stop the producers of {}, and let {job} run until it has \
                  read the rest",

@@ -14,6 +14,7 @@ use tidemark_protocol::wire::{self, Subtopology};
 use tidemark_protocol::{ChangelogId, Name, Offset, PartitionId, Settings, SnapshotId};
 
 use super::rules::Divider;
+use super::share::Share;
 use crate::clone::topics::ClonedLog;
 use crate::connection::blocking_calls::invalid;
 use crate::constants::{MAX_CONCURRENT_POSITION_READS, SPLIT_ROWS_WAIT, SPLIT_SAMPLE_ROWS};
@@ -28,6 +29,8 @@ pub struct SplitPlan {
     pub(super) client: Client,
     pub(super) job: Name,
     pub(super) new: Name,
+    /// Without one, this command does all the work.
+    pub share: Option<Share>,
     pub(super) stores: Vec<Arc<DividedStore>>,
     /// The partitions of all stores, store by store.
     pub(super) parents: Vec<Parent>,
@@ -81,6 +84,7 @@ impl KafkaLog {
             client,
             job,
             new,
+            share: None,
             stores: Vec::new(),
             parents: Vec::new(),
             inputs,

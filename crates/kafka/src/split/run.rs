@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use super::copier::Copier;
 use super::fill::Child;
-use super::plan::{SplitPlan, doubled};
+use super::plan::{Parent, SplitPlan, doubled};
 use super::steps::Step;
 use super::switch::{Awaited, Switch};
 use crate::clone::producer::CloneProducer;
@@ -19,7 +19,7 @@ use crate::clone::topics::{ClonedLog, Found};
 use crate::connection::blocking_calls::{invalid, retry_async};
 use crate::constants::{SPLIT_COPIERS, SPLIT_ROUND_INTERVAL};
 use crate::cut::standstill::Ends;
-use crate::log::headers::AFTER_MARKS;
+use crate::log::headers::{AFTER_MARKS, KEPT_MARK};
 use crate::log::kafka_log::Topic;
 
 /// How far a split is.
@@ -28,7 +28,7 @@ pub struct SplitProgress {
     pub bytes: Vec<AtomicU64>,
     /// The partitions whose children have the snapshot's rows.
     pub copied_partitions: AtomicU64,
-    /// Of all stores.
+    /// Those of all stores that this command copies.
     pub partitions: u64,
 }
 
@@ -39,7 +39,7 @@ impl SplitPlan {
         SplitProgress {
             bytes: (0..tasks).map(|_| AtomicU64::new(0)).collect(),
             copied_partitions: AtomicU64::new(0),
-            partitions: self.parents.len() as u64,
+            partitions: self.copiers().flat_map(|it| self.parents_of(it)).count() as u64,
         }
     }
 
@@ -49,6 +49,10 @@ impl SplitPlan {
         progress: &SplitProgress,
         mut show: impl FnMut(Awaited),
     ) -> Result<(), Error> {
+        while self.share.is_some_and(|it| !it.is_first()) && !self.has_topics().await? {
+            show(Awaited::FirstShare);
+            sleep(SPLIT_ROUND_INTERVAL).await;
+        }
         if !self.has_switched().await? {
             self.check().await?;
             let targets = self.make_topics().await?;
@@ -66,6 +70,27 @@ impl SplitPlan {
             }
         }
         Ok(self.release().await?)
+    }
+
+    /// The numbers of this command's.
+    fn copiers(&self) -> impl Iterator<Item = usize> {
+        (0..SPLIT_COPIERS.min(self.parents.len()))
+            .filter(|&it| self.share.is_none_or(|share| share.has_copier(it)))
+    }
+
+    fn parents_of(&self, copier: usize) -> impl Iterator<Item = &Parent> {
+        self.parents.iter().skip(copier).step_by(SPLIT_COPIERS)
+    }
+
+    /// Whether each new changelog has got its marks.
+    async fn has_topics(&self) -> Result<bool, LogError> {
+        for store in &self.stores {
+            let Some(topic) = self.log.find(&store.target.name).await? else { return Ok(false) };
+            if self.log.all_bounds(&topic).await?.iter().any(|&(start, _)| start < KEPT_MARK) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     pub(super) fn steps_group(&self) -> String {
@@ -151,11 +176,10 @@ impl SplitPlan {
         let fence = async |number: usize| {
             let work = format!("{}-split-{number}", self.new);
             let producer = CloneProducer::fence(&self.log, &work, targets);
-            let parents = self.parents.iter().skip(number).step_by(SPLIT_COPIERS);
-            let parents = parents.map(|it| (it, Step::Rows(Vec::new()))).collect();
+            let parents = self.parents_of(number).map(|it| (it, Step::Rows(Vec::new()))).collect();
             Ok(Copier { plan: self, targets, progress, producer: producer.await?.into(), parents })
         };
-        try_join_all((0..SPLIT_COPIERS.min(self.parents.len())).map(fence)).await
+        try_join_all(self.copiers().map(fence)).await
     }
 
     /// Trims the marks, which lets the new job start, and then turns log compaction on.
@@ -213,7 +237,12 @@ impl Follower<'_> {
             };
             try_join_all(self.copiers.iter_mut().map(|it| it.catch_up(&ends, time))).await?;
             self.fill(&plan.log.decided_ends(&plan.job, self.targets).await?).await?;
-            match switch.awaited().await? {
+            let awaited = match plan.share {
+                Some(_) if plan.has_switched().await? => return Ok(()),
+                Some(_) => Some(Awaited::WholeCommand),
+                None => switch.awaited().await?,
+            };
+            match awaited {
                 Some(awaited) => show(awaited),
                 None => {
                     self.fill_durably().await?;

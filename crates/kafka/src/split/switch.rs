@@ -28,6 +28,10 @@ use crate::log::kafka_log::{Shared, Topic};
 /// What the operator is to do next. Each has the inputs that it is about, with the partitions that they are to have.
 #[derive(Clone, PartialEq)]
 pub enum Awaited {
+    /// Start the command with the first share.
+    FirstShare,
+    /// Once all shares follow the job, replace them with a command that has none.
+    WholeCommand,
     /// Stop the producers of these topics, and let the job read the rest.
     EndOfInput(Vec<(String, u32)>),
     /// Stop the job.

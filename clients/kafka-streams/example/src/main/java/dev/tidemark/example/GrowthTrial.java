@@ -12,13 +12,13 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Rolls the running {@link Pipeline} back to a snapshot, and then splits it from 4 partitions to 8.
+ * Rolls the running {@link Pipeline} back to a snapshot, and then splits it into twice its partitions.
  * Both commands are killed and repeated. The three jobs' output together is compared with that of a
- * job on RocksDB, which reads the same records from 4 partitions and never stops.
+ * job on RocksDB, which reads the same records from the first partitions and never stops.
  */
 final class GrowthTrial implements AutoCloseable {
   private static final String[] OPTIONS =
-      "cards backlog spacing-ms rate kills seed java node dir storage-latency".split(" ");
+      "partitions cards backlog spacing-ms rate kills seed java node dir storage-latency".split(" ");
 
   static final String IN_FLIGHT = "cloned snapshots with records in flight";
 
@@ -27,12 +27,12 @@ final class GrowthTrial implements AutoCloseable {
   private static final String GROWN = "grown";
   private static final String REFERENCE = "reference";
   private static final String REFERENCE_INPUT = "same.";
-  private static final int PARTITIONS = 4;
 
   /** Enough to give each task a recent payment. */
   private static final int SOME_PAYMENTS = 1000;
 
   private final Options options;
+  private final int partitions;
   private final LocalCluster cluster;
   private final PipelineInput input;
   private final Random random;
@@ -42,13 +42,14 @@ final class GrowthTrial implements AutoCloseable {
 
   private GrowthTrial(Options options) throws Exception {
     this.options = options;
+    partitions = options.number("partitions", 4);
     var plan = LocalCluster.Plan.timed(options, "--cache-dir {dir} --cache-size 4GiB");
     plan = plan.withBroker("group.initial.rebalance.delay.ms=0");
     cluster = new LocalCluster(LocalCluster.folder(options), plan);
     var kept = Map.of("retention.ms", "-1");
     for (String topic : Pipeline.TOPICS) {
-      cluster.create(topic, PARTITIONS, kept);
-      cluster.create(REFERENCE_INPUT + topic, PARTITIONS, kept);
+      cluster.create(topic, partitions, kept);
+      cluster.create(REFERENCE_INPUT + topic, partitions, kept);
     }
     for (String job : List.of(BROKEN, MENDED, GROWN, REFERENCE)) {
       cluster.create(FraudTopology.output(job), 1, kept);
@@ -154,7 +155,7 @@ final class GrowthTrial implements AutoCloseable {
     input.send(SOME_PAYMENTS);
     start(GROWN);
     cluster.awaitAllOf(GROWN, Pipeline.TOPICS);
-    System.out.printf("split: all 8 tasks have committed after %.1f s%n", secondsSince(stopped));
+    System.out.printf("split: all tasks have committed after %.1f s%n", secondsSince(stopped));
     input.sendLate();
     cluster.operate(split).result();
     input.send(SOME_PAYMENTS);
@@ -163,11 +164,11 @@ final class GrowthTrial implements AutoCloseable {
   }
 
   private void growInputs() throws Exception {
-    var more = NewPartitions.increaseTo(2 * PARTITIONS);
+    var more = NewPartitions.increaseTo(2 * partitions);
     var topics = Pipeline.TOPICS.stream().collect(Collectors.toMap(it -> it, it -> more));
     cluster.admin.createPartitions(topics).all().get();
     for (String topic : Pipeline.TOPICS) {
-      Wait.until(topic + " to grow", () -> cluster.ends(topic).size() == 2 * PARTITIONS);
+      Wait.until(topic + " to grow", () -> cluster.ends(topic).size() == 2 * partitions);
     }
   }
 

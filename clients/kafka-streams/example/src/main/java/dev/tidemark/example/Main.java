@@ -60,10 +60,10 @@ public final class Main {
           --events strikes one of them, and is timed. The output is compared with RocksDB's.
       grow [--cards 10000] [--backlog 20000] [--rate 300] [--kills 3] [--spacing-ms 20] [--seed 1]
            [--java 'FLAGS'] [--node 'FLAGS'] [--storage-latency 20ms..200ms] [--dir DIR]
-           [PROPERTY=VALUE...]
-          Rolls that pipeline back with a clone while it runs, and then splits it from 4 partitions
-          to 8. Each command is first killed --kills times, so give 0 to time them. The output is
-          compared with that of a job on RocksDB that never stopped.
+           [--partitions 4] [PROPERTY=VALUE...]
+          Rolls that pipeline back with a clone while it runs, and then doubles its partitions with
+          a split. Each command is first killed --kills times, so give 0 to time them. The output
+          is compared with that of a job on RocksDB that never stopped.
       instance --job NAME --kafka ADDR [--nodes ADDR,...] [--input TOPIC] [PROPERTY=VALUE...]
           Runs one instance of the job: on Tidemark with --nodes, and otherwise on RocksDB.
       broker --dir DIR [--listen ADDR|any] [--also-listen PROTOCOL://ADDR]

@@ -197,12 +197,17 @@ class SplitTest extends JobsInProcess {
   }
 
   @Test
-  void aCommandThatWakesAfterAnotherHasFinishedWritesNothing() throws Exception {
+  void sharesThatRunOnOrWakeAfterTheSwitchWriteNothing() throws Exception {
     var shape = counting("frozen");
     ChildProcess first;
     try (var job = startCounting("frozen", shape, Map.of())) {
-      first = cluster.operate("split frozen base frozen2");
-      first.await("divided 2 of 2");
+      var other = cluster.operate("split frozen base frozen2 --share 2/2");
+      other.await("this waits for the first share");
+      first = cluster.operate("split frozen base frozen2 --share 1/2");
+      for (var share : List.of(first, other)) {
+        share.await("divided 1 of 1");
+        share.await("this share follows");
+      }
       first.signal("STOP");
       sendEach("in.frozen", 2, KEYS, "", 1);
       cluster.awaitAllOf("frozen", List.of("in.frozen"));

@@ -83,12 +83,12 @@ public final class PipelineInput implements AutoCloseable {
     producer = newProducer();
   }
 
-  /** Payments of 100 cards whose windows have closed, if their task has had a recent one. */
+  /** Payments of many cards whose windows have closed, if their task has had a recent one. */
   public void sendLate() {
     sendForManyCards("late-" + payments, START_MS - LATE_BY.toMillis());
   }
 
-  /** Payments of 100 cards that a task drops, if it knows its stream time. */
+  /** Payments of many cards that a task drops, if it knows its stream time. */
   public void sendStale() {
     sendForManyCards("stale-" + payments, now() - 2 * Pipeline.STALE_AFTER.toMillis());
   }
@@ -116,13 +116,13 @@ public final class PipelineInput implements AutoCloseable {
     producer.flush();
   }
 
-  /** Much later payments of 100 cards close every task's windows, and make its reviews due. */
+  /** Much later payments of many cards close every task's windows, and make its reviews due. */
   public void finish() {
     sendForManyCards("last", now() + Duration.ofHours(1).toMillis());
   }
 
   private void sendForManyCards(String id, long time) {
-    for (int card = 0; card < Math.min(cards, 100); card++) {
+    for (int card = 0; card < Math.min(cards, Math.max(100, cards / 10)); card++) {
       send(Pipeline.PAYMENTS, "card-" + card, new Payment(id + "-" + card, 1, "", null, ""), time);
     }
     producer.flush();
