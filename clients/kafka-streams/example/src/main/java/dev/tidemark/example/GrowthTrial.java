@@ -12,13 +12,15 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Rolls the running {@link Pipeline} back to a snapshot, and then splits it into twice its partitions.
- * Both commands are killed and repeated. The three jobs' output together is compared with that of a
- * job on RocksDB, which reads the same records from the first partitions and never stops.
+ * Rolls the running {@link Pipeline} back to a snapshot, and then splits it into twice its
+ * partitions. Both commands are killed and repeated. The three jobs' output together is compared
+ * with that of a job on RocksDB, which reads the same records from the first partitions and never
+ * stops.
  */
 final class GrowthTrial implements AutoCloseable {
   private static final String[] OPTIONS =
-      "partitions cards backlog spacing-ms rate kills seed java node dir storage-latency".split(" ");
+      "partitions cards backlog spacing-ms rate kills seed java node dir storage-latency"
+          .split(" ");
 
   static final String IN_FLIGHT = "cloned snapshots with records in flight";
 
