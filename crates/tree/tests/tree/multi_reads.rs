@@ -203,14 +203,20 @@ async fn a_range_of_an_entity_reads_only_the_runs_that_it_needs_though_no_prefix
 }
 
 /// What reading an entity's newest `limit` events takes, if each of five runs has `events_per_run` of them.
-async fn waves_and_reads(events_per_run: u64, limit: usize, disk_has_room: bool) -> (u128, u64) {
+/// Unless it `is_counted`, the prefix is guessed, and files that are written before any range count no rows.
+async fn waves_and_reads(
+    events_per_run: u64,
+    (limit, is_counted): (usize, bool),
+    disk_has_room: bool,
+) -> (u128, u64) {
     let (world, disk) = (World::new(1), Disk::new(1 << 30));
     let node = world.node(&Config::default(), Some(disk.clone()));
     node.forest.limit_compactions(Some(0));
-    let (writer, settings) =
-        (node.claim().await, Settings { prefix: Prefix::Bytes(8), ..Settings::default() });
+    let prefix = if is_counted { Prefix::Bytes(8) } else { Prefix::NONE };
+    let (writer, settings) = (node.claim().await, Settings { prefix, ..Settings::default() });
     let (entities, rows) = (1000, 1000 * events_per_run);
-    let event = |time: u64| [key(time % entities), key(time)].concat();
+    let entity_at = |time: u64| time * 7919 % entities;
+    let event = |time: u64| [key(entity_at(time)), key(time)].concat();
     for run in 0..5 {
         let events = (run * rows..(run + 1) * rows).map(|time| (event(time), Some(vec![1]), 0));
         let batch = writer.batch(records(events), Timestamp::ZERO);
@@ -227,22 +233,29 @@ async fn waves_and_reads(events_per_run: u64, limit: usize, disk_has_room: bool)
     let range = RangeRef { keys: (&keys).into(), direction: Direction::Reverse, limit };
     let found = read(&node, &[QueryRef::Range(0, range)], usize::MAX, false).await;
     let newest =
-        (0..5 * rows).rev().filter(|time| time % entities == entity).take(limit).map(event);
+        (0..5 * rows).rev().filter(|&time| entity_at(time) == entity).take(limit).map(event);
     assert!(found[&0].iter().map(|row| row.0.clone()).eq(newest));
     ((world.env.now() - began).as_millis(), node.metric("disk_hits") - before)
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_short_range_reads_its_runs_in_one_wave_while_the_disk_has_room() {
-    assert_eq!(waves_and_reads(1, 10, true).await, (1, 5));
-    assert_eq!(waves_and_reads(1, 10, false).await, (5, 5));
+    assert_eq!(waves_and_reads(1, (10, false), true).await, (1, 5));
+    assert_eq!(waves_and_reads(1, (10, false), false).await, (5, 5));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_range_whose_rows_are_counted_takes_one_wave_on_a_busy_disk_too() {
+    assert_eq!(waves_and_reads(1, (10, true), false).await, (1, 5));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_short_range_reads_no_run_that_the_younger_ones_make_needless() {
-    assert_eq!(waves_and_reads(1, 3, true).await, (1, 3));
-    assert_eq!(waves_and_reads(1, 1, true).await, (1, 1));
-    assert_eq!(waves_and_reads(40, 10, true).await, (1, 1));
+    for is_counted in [false, true] {
+        assert_eq!(waves_and_reads(1, (3, is_counted), true).await, (1, 3));
+        assert_eq!(waves_and_reads(1, (1, is_counted), true).await, (1, 1));
+        assert_eq!(waves_and_reads(40, (10, is_counted), true).await, (1, 1));
+    }
 }
 
 #[tokio::test(start_paused = true)]
