@@ -264,7 +264,8 @@ either what was chosen or a target that was missed.
 | [ci-time](ci-time.md) | Why did CI take 40 to 50 minutes? | Its tests waited in turn. They now run in 13 lanes at once. |
 | [build-time](build-time.md) | Why did the first build take over five minutes? | Fat LTO on one core. It is now the profile `optimized`. |
 | [profile-guided-build](profile-guided-build.md) | What does the compiler gain from real counts? | A tenth, on new workloads too. Each build trains on processes that exit cleanly. |
-| [code-layout](code-layout.md) | Does the layout of the code matter? | Yes. BOLT saves serving threads and workers 4 to 8%. |
+| [code-layout](code-layout.md) | Does the layout of the code matter? | Yes. BOLT saves serving threads and workers 4 to 9%. |
+| [what-a-payment-is-made-of](what-a-payment-is-made-of.md) | Can a payment take a third less CPU? | No rewrite of one part does it. Our own code is about a third of the time. |
 | [first-speed-levers](first-speed-levers.md) | What did the profile, fewer segments, the filter and reading runs at once give together? | 1.23 times in `peak` and 1.12 in `spread`, where the target is 2. |
 | [second-speed-levers](second-speed-levers.md) | What did the next speed changes give together, on a quiet machine? | 1.17 times 0.1.0 in Rust, and 3.3 to 5.1 times RocksDB on Kafka Streams. The full `peak` got far worse. |
 | [full-peak](full-peak.md) | Why did reads wait for a minute in the full `peak`? | On a full machine, lagging standbys took hedges for a cut-off owner and answered from object storage. That is mended; the lack of CPU is not. |

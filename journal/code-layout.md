@@ -1,6 +1,6 @@
 # Does the layout of the code matter?
 
-**Yes: serving threads and workers take 4 to 8% less CPU.** `scripts/build-optimized` now lays out the linked binary with BOLT, after the [profile-guided build](profile-guided-build.md). A user's Rust job gets the workers' part only if it is built in the same way.
+**Yes: serving threads and workers take 4 to 9% less CPU.** `scripts/build-optimized` now lays out the linked binary with BOLT, after the [profile-guided build](profile-guided-build.md). A user's Rust job gets the workers' part only if it is built in the same way.
 
 ## The problem
 
@@ -26,6 +26,24 @@ In these two rows BOLT was trained on `peak` alone. By its own count it removes 
 | --- | --- | --- |
 | a third, warm part of each function (`cdsplit`) | 23.3, 16.1 | no gain |
 | promoting indirect calls, inlining, and less padding | 22.8, 16.3 | no gain |
+
+## The script's own training
+
+This build has the script's BOLT stage and all three trainings, on the middle column's binary. The other is the profile-guided build of the same source. Each row is one pair, run at once for 15 to 20 s at a load average of 110 to 130.
+So the read p99s say nothing: they were 10 ms to 2.8 s, and alike on both sides. No answer was wrong.
+
+| | serving, µs | workers, µs | payments a core-second, with the chance in compactions |
+| --- | --- | --- | --- |
+| `peak --scale 0.03` | 23.6 to 21.8 | 18.0 to 16.9 | 1.08 times |
+| `spread --scale 0.02` on 3 nodes | 23.5 to 21.5 | 16.2 to 15.1 | 1.11 |
+| `peak --scale 0.02 --no-family`, while the disk stalled | 22.7 to 21.5 | 16.1 to 15.1 | 1.05 |
+| six fresh draws of `shapes`, at scale 0.1 and half their load | | | 1.07, 1.09, 1.12, 1.12, 1.14, 1.16 |
+
+State was 3 to 7% less times the memory that holds rows, probably because fewer pages of code leave a small node more for those. Two draws of `shapes` were unsteady before, and three after.
+A pair with Zipf 0.6 fell seconds behind on both sides, and is left out.
+
+**A mistake.** The same three pairs first gave 1.24, 1.18 and 1.09. One binary was on tmpfs and the other on ext4, which may change how many of its pages count as resident. The table has both on ext4.
+In the first table only the column "before" was on ext4.
 
 [An earlier try](packed-reads.md#not-kept-denser-hot-code) asked the compiler for the same, and gained 1%. It had the same counts to go by.
 

@@ -44,6 +44,7 @@ git -C ../tiering apply "$PWD/journal/alternatives/tiering.patch"
 | [pause-after-refusal](pause-after-refusal.patch) | `5b45dae8` | Stalls a partition for 50 ms after it refuses a segment for memory. | [Its gain is not known, and it fails two tests](../noisy-job.md). |
 | [urgent-flushes](urgent-flushes.patch) | `3bec9320` | Starts a flush beside the running one when the owner's tail is nearly full. | [Its gain was not measured](../kafka-misses.md#the-two-misses-profiles). |
 | [images-beside-disks](images-beside-disks.patch) | `97b673bc` | Has nodes with disks keep rows and save images, as those without do. | [It doubles what they upload, and a wipe is no shorter](../images.md#nodes-with-disks). |
+| [gathered-prefetches](gathered-prefetches.patch) | `2844cf3d` | Has a task issue the prefetches of its filter and its overlay back to back, and tag a key with fewer copies. Its tests were not run. | [No gain showed](../what-a-payment-is-made-of.md#what-was-tried). |
 
 ## Programs
 
