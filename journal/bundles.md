@@ -176,6 +176,18 @@ CI runs 190 seeds with bundles beside its 970 without. So the simulation's time 
 | a directed test, and the simulation by a side effect | `ClaimFirst` |
 | only a directed test; 30 to 80 seeds missed them | `SealTwin`, `SealsStay`, `Rehome`, `Floor`, `DeleteAfterConfirming`, `OrphansAfterClaim`, `TermGap`, `TermAboveBirths` |
 
+Later the oracle came to check each placement's terms and sources, and each look for a seal. New faults seal a live member, take a head away, and let nobody commit. These were then caught, again with a switch for each:
+
+| rule | first seed | as |
+| --- | --- | --- |
+| `Rehome` | 3000000000000 | source forgotten |
+| `SealsStay` | 3000000000003 | sealed member goes on |
+| `TermGap`, `TermAboveBirths` | 3000000000007 | term used again |
+| `ClaimFirst` | 3000000000013 | segment accepted at a wrong offset |
+| `OrphansAfterClaim` | 3000000000020 | false alarm |
+| `DeleteAfterConfirming` | 3000000000022 | successor would lose a commit |
+| `SealTwin` | 59, after 50 others had missed it | offset reported durable too early |
+
 Thirty seeds with random faults caught only eleven, since a deposed member hears of that from its lease before it reads a seal. `bad_takeovers.rs` cuts a zombie off from its lease alone, and keeps successors from reading.
 
 ## What it gains
@@ -200,15 +212,20 @@ At first the scan for orphans read other members' bundles again for each partiti
 15,000 of the requests were GETs of bundles, so the 16 MiB in which those are shared is too small for pieces that are read in no order.
 By the end of the run, after both kills and a snapshot of everything, the bucket's process held 2.1 GB, against 0.4 GB in the steady state. We did not wait to see that fall.
 
-## What is left, in order
+## Memory on small nodes
 
-1. **Migration** (`migration.rs`), with its three rules and their mutants. A generation need not follow from its term any more.
-2. **Recovery.** Take a GET's turn only for a real GET, have a successor read its sources' bundles once and in order, and have a standby read them while its primary is silent. Then run 250,000 partitions, Tallyfold and a Flink job.
-3. **A scrub.** A piece with one bad copy is read from its twin, but not written again, so a second fault months later loses it. Nor is there a way to give up a slot whose bundle has no sound copy.
-4. **Floors at a founding.** They are dropped, since the placement may be an old copy. So if both copies of a head are gone *and* all nodes are replaced, the bundle before passes for it.
-5. **A copy of a running bucket** may lack part of a chain, and is then refused.
-6. The eight mutants that the simulation misses, and `scripts/mutants` on all.
-7. `stores` asks for each partition by itself. Other members' manifests, staged pieces and shared GETs are in no memory budget. Bundles' requests count for no job.
-8. Nodes that start together seal each other, which takes a start from about 7 s to 10.
-9. Heartbeats still [grow with nodes times stripes](storage-limiter.md#heartbeats-in-turn). Bundles on several buckets have no test in CI.
-10. Delete `tree/manifest/per_partition`, `cluster/bundle_switch`, fences, `Undo` and `SetAside`, and make `Resources::bundles` no option. The oracle reads unpacked manifests through `per_partition`, so it needs another way. Rewrite the repair pages.
+On 128 MiB, a node that was full of files and under floods refused 28 to 35 of an honest job's 80 segments, in three runs. It had refused 1 and 8 before bundles, and refused 7 with bundles but no pieces.
+Its peak was 122 to 126 MiB, against 112 to 118. Windows kept 16 MiB, and a copy held 4 MiB three times over, whatever the node's size. Both now shrink with a budget under 512 MiB.
+It then refused 0, 1 and 2, with a peak of 109 to 116 MiB. [Smaller pieces without a disk](image-turns.md) came at the same time, and we did not measure the two apart.
+To charge each window instead would leave a large node, whose caches take all that is spare, with few of them just when it takes over. We did not try that.
+
+Staged pieces are charged twice their size, and become objects if that fails. Another member's index is charged if it is over 256 KiB.
+
+## What is left
+
+1. **A head that no lease has reported** can lose both copies unnoticed, and the one before passes for it. Only a third write in each commit would close that second.
+2. **A head with two corrupt copies** keeps a founder from founding, since its terms are unknown. So after a restart of every node it stops all slots, until it is given up.
+3. A flush waits for the bundle before its own, [which shows on very slow storage](damaged-bundles.md#what-else-the-change-of-default-found).
+4. The first 256 KiB of up to 128 bundles of each source are read at once, with no charge. Bundles' requests count for no job.
+5. A copy of a running bucket is whole only if its last steps take under 10 s, and no slot moves meanwhile.
+6. `scripts/mutants` has not been run on the patches of bundles.

@@ -99,7 +99,7 @@ impl Bundles {
     ) -> Self {
         let storage = storage.with_limiter();
         let mirrors = Arc::new(Mirrors::new(env.clone(), storage.clone(), !is_tool));
-        let windows = Arc::new(Windows::new(env.clone(), storage.clone()));
+        let windows = Arc::new(Windows::new(env.clone(), storage.clone(), mirrors.memory.clone()));
         let expiry = expiry_loop(env.clone(), Arc::downgrade(&mirrors), Arc::downgrade(&windows));
         Self(Arc::new(Shared {
             _expiry: env.spawn_on(Pool::Storage, expiry),
@@ -130,8 +130,8 @@ impl Bundles {
     }
 
     /// Gives it the way to the node's memory budget.
-    pub fn connect_memory(&self, take: TakeMemory) {
-        self.0.mirrors.memory.take.get_or_init(|| take);
+    pub fn connect_memory(&self, budget_bytes: u64, take: TakeMemory) {
+        self.0.mirrors.memory.budget.get_or_init(|| (budget_bytes, take));
     }
 
     /// A member's highest bundle, without its entries. `None` if it has none. It writes nothing.

@@ -56,6 +56,9 @@ pub(crate) const WINDOW_BYTES: u64 = 1 << 20;
 /// So many of those are kept, with so many bytes, each for at most this long.
 pub(crate) const WINDOWS_KEPT: (usize, usize, Duration) = (256, 16 << 20, Duration::from_secs(5));
 
+/// With a smaller memory budget than this, windows and [`COPIED_BYTES`] shrink with it, by at most that factor.
+pub(crate) const FULL_BUFFERS_FROM: (u64, u64) = (512 << 20, 16);
+
 /// A migration has so many partitions under way. At 100 ms a request, that is about 2,000 PUTs a second.
 pub(crate) const FROZEN_AT_ONCE: usize = 256;
 

@@ -9,8 +9,7 @@ use tidemark_protocol::{Name, PartitionId, TaskId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::constants::{
-    BASE_AGE, CHAIN_GROWTH, COPIED_BYTES, IDLE_BASE_AGE, LONGEST_STAGING, STAGED_BYTES,
-    STAGED_BYTES_OF_A_JOB,
+    BASE_AGE, CHAIN_GROWTH, IDLE_BASE_AGE, LONGEST_STAGING, STAGED_BYTES, STAGED_BYTES_OF_A_JOB,
 };
 use crate::entry::{Entries, Entry};
 use crate::error::Error;
@@ -351,6 +350,7 @@ impl Ledger {
     pub fn moves(
         &self,
         wasteful: &BTreeSet<u64>,
+        most_bytes: u64,
         is_excused: impl Fn(&Place) -> bool,
     ) -> Vec<Move> {
         let is_due = |place: &Place| {
@@ -378,7 +378,7 @@ impl Ledger {
         let mut bytes = 0;
         let fits = |it: &Move| {
             bytes += u64::from(it.from.size_bytes);
-            bytes - u64::from(it.from.size_bytes) < COPIED_BYTES
+            bytes - u64::from(it.from.size_bytes) < most_bytes
         };
         moves.into_iter().take_while(fits).collect()
     }

@@ -1,11 +1,11 @@
-//! Asks the node's memory budget before a large index is read.
+//! The node's memory budget: a large index is charged to it, and windows and copies are sized by it.
 
 use std::sync::OnceLock;
 
 use futures::future::BoxFuture;
 use tidemark_env::Env;
 
-use crate::constants::{FIRST_READ_BYTES, INDEX_COPIES, ROOM_RETRIES};
+use crate::constants::{FIRST_READ_BYTES, FULL_BUFFERS_FROM, INDEX_COPIES, ROOM_RETRIES};
 use crate::error::Error;
 
 /// What has been taken of a memory budget. It is given back when this is dropped.
@@ -15,15 +15,26 @@ pub type Charge = Box<dyn Send + Sync>;
 pub type TakeMemory = Box<dyn Fn(u64) -> BoxFuture<'static, Option<Charge>> + Send + Sync>;
 
 pub(crate) struct Memory {
-    pub env: Env,
-    /// Unset for a caller that has no budget.
-    pub take: OnceLock<TakeMemory>,
+    env: Env,
+    /// With its size. Unset for a caller that has none.
+    pub budget: OnceLock<(u64, TakeMemory)>,
 }
 
 impl Memory {
+    pub fn new(env: Env) -> Self {
+        Self { env, budget: OnceLock::new() }
+    }
+
+    /// The `bytes` of a buffer, or a part of them on a small node.
+    pub fn scaled(&self, bytes: u64) -> u64 {
+        let (full_bytes, most_part) = FULL_BUFFERS_FROM;
+        let part = self.budget.get().map_or(1, |(size, _)| full_bytes.div_ceil(*size.max(&1)));
+        bytes / part.next_power_of_two().min(most_part)
+    }
+
     /// To fetch and decode that much of a bundle. The budget learns by measuring what stays afterwards.
     pub async fn charge(&self, bytes: u64) -> Result<Option<Charge>, Error> {
-        let Some(take) = self.take.get().filter(|_| bytes > FIRST_READ_BYTES) else {
+        let Some((_, take)) = self.budget.get().filter(|_| bytes > FIRST_READ_BYTES) else {
             return Ok(None);
         };
         // The other reads of its chain may have the room.

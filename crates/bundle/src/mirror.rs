@@ -41,7 +41,7 @@ pub(crate) struct Mirrors {
     storage: Storage,
     /// A tool that only looks writes no missing copy.
     mends: bool,
-    pub memory: Memory,
+    pub memory: Arc<Memory>,
     kept: Mutex<BTreeMap<Author, Kept>>,
 }
 
@@ -113,7 +113,7 @@ pub(crate) fn last_holder<'a>(
 
 impl Mirrors {
     pub fn new(env: Env, storage: Storage, mends: bool) -> Self {
-        let memory = Memory { env: env.clone(), take: Default::default() };
+        let memory = Arc::new(Memory::new(env.clone()));
         Self { env, storage, mends, memory, kept: Mutex::default() }
     }
 

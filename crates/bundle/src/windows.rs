@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -12,12 +13,14 @@ use tidemark_env::{Env, Instant, Pool, Spawned};
 use tidemark_storage::{Error, Storage};
 
 use crate::constants::{WINDOW_BYTES, WINDOWS_KEPT};
+use crate::memory::Memory;
 
 type Fetch = Shared<Spawned<Result<Bytes, Error>>>;
 
 pub(crate) struct Windows {
     env: Env,
     storage: Storage,
+    pub memory: Arc<Memory>,
     /// Oldest first.
     kept: Mutex<VecDeque<Window>>,
 }
@@ -37,20 +40,20 @@ impl Window {
 }
 
 impl Windows {
-    pub fn new(env: Env, storage: Storage) -> Self {
-        Self { env, storage, kept: Mutex::default() }
+    pub fn new(env: Env, storage: Storage, memory: Arc<Memory>) -> Self {
+        Self { env, storage, memory, kept: Mutex::default() }
     }
 
     /// Shorter than asked for if the object ends first.
     pub async fn get(&self, path: String, range: Range<u64>) -> Result<Bytes, Error> {
-        let mut bytes = Vec::new();
+        let (mut bytes, size_bytes) = (Vec::new(), self.memory.scaled(WINDOW_BYTES));
         for start in
-            (range.start - range.start % WINDOW_BYTES..range.end).step_by(WINDOW_BYTES as usize)
+            (range.start - range.start % size_bytes..range.end).step_by(size_bytes as usize)
         {
-            let window = self.fetch(&path, start).await?;
+            let window = self.fetch(&path, start..start + size_bytes).await?;
             let within = |at: u64| (at.saturating_sub(start) as usize).min(window.len());
             bytes.extend_from_slice(&window[within(range.start)..within(range.end)]);
-            if (window.len() as u64) < WINDOW_BYTES {
+            if (window.len() as u64) < size_bytes {
                 break;
             }
         }
@@ -70,19 +73,18 @@ impl Windows {
         self.kept.lock().retain(|it| now - it.began < WINDOWS_KEPT.2 && !has_failed(it));
     }
 
-    fn fetch(&self, path: &str, start: u64) -> Fetch {
+    fn fetch(&self, path: &str, range: Range<u64>) -> Fetch {
+        let (start, most_bytes) = (range.start, self.memory.scaled(WINDOWS_KEPT.1 as u64) as usize);
         self.expire();
         let mut kept = self.kept.lock();
         if let Some(window) = kept.iter().find(|it| it.start == start && it.path == path) {
             return window.fetch.clone();
         }
         let (storage, object) = (self.storage.clone(), path.to_owned());
-        let get = async move {
-            storage.get_range(&object, start..start + WINDOW_BYTES, || async { true }).await
-        };
+        let get = async move { storage.get_range(&object, range, || async { true }).await };
         let fetch = self.env.spawn_on(Pool::Storage, get).shared();
         let mut kept_bytes: usize = kept.iter().map(Window::size_bytes).sum();
-        while kept.len() >= WINDOWS_KEPT.0 || kept_bytes > WINDOWS_KEPT.1 {
+        while kept.len() >= WINDOWS_KEPT.0 || kept_bytes > most_bytes {
             kept_bytes = kept_bytes
                 .saturating_sub(kept.pop_front().map_or(kept_bytes, |it| it.size_bytes()));
         }

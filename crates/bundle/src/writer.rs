@@ -15,7 +15,7 @@ use tidemark_storage::Storage;
 use tokio::sync::Notify;
 
 use crate::constants::{
-    BACKOFF, COMMIT_BURST, COMMIT_INTERVAL, COPIES_AT_ONCE, COPY_RETRY, GATHERING,
+    BACKOFF, COMMIT_BURST, COMMIT_INTERVAL, COPIED_BYTES, COPIES_AT_ONCE, COPY_RETRY, GATHERING,
     HURRIED_INTERVAL, LATE_PUT_LISTINGS, SEAL_CHECK_INTERVAL, TIDY_INTERVAL,
 };
 use crate::entry::{Entries, Entry, FileId};
@@ -327,8 +327,11 @@ impl Writer {
             failed.retain(|_, at| self.env.now() - *at < COPY_RETRY);
             let wasteful = std::mem::take(&mut *wasteful.lock());
             loop {
-                let moves =
-                    self.ledger.lock().moves(&wasteful, |it| failed.contains_key(&it.bundle));
+                let most_bytes = windows.memory.scaled(COPIED_BYTES);
+                let moves = self
+                    .ledger
+                    .lock()
+                    .moves(&wasteful, most_bytes, |it| failed.contains_key(&it.bundle));
                 if moves.is_empty() {
                     break;
                 }

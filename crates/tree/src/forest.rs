@@ -67,7 +67,9 @@ impl Forest {
         let (obsolete_files, queued) = ObsoleteFiles::new(env.clone(), config.delete_grace);
         let resources =
             Arc::new(Resources::new(env, storage, bundles, disk, config, purge, obsolete_files));
-        resources.bundles.connect_memory(resources.manifests.for_bundles());
+        resources
+            .bundles
+            .connect_memory(resources.memory.budget_bytes, resources.manifests.for_bundles());
         let Resources { env, memory, config, disk, .. } = &*resources;
         let row_caches =
             Arc::new(RowCaches::new(memory.clone(), config.memory_bytes, disk.is_some()));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::join;
-use tidemark_bundle::{Author, BundleId, Roster, SEALS};
+use tidemark_bundle::{Author, BundleId, FOLDERS, Roster, SEALS};
 use tidemark_storage::{Object, Tag};
 
 use crate::actors::ensure_running;
@@ -11,7 +11,7 @@ use crate::bad_takeovers::{cut_from_leases, suffer};
 use crate::constants::{LATE_REQUESTS_LAND, MAX_NODES};
 use crate::failpoints::{Failpoint, Paused};
 use crate::faults::{Fault, a_while, armed, crash};
-use crate::machine::{Host, Process};
+use crate::machine::{Host, Outage, Process};
 use crate::new_cluster::FOLDER;
 use crate::oracle::bundles;
 use crate::world::World;
@@ -59,6 +59,9 @@ pub(crate) async fn lose_a_head(world: &Arc<World>) -> Option<()> {
     let loses_floors = [Fault::RecreateCluster, Fault::RestoreOldCopies];
     let node = world.rng.any(world.nodes.alive());
     let node = node.filter(|_| !loses_floors.iter().any(|it| world.plan.faults.contains(it)))?;
+    // Its lease has time to report its last bundle.
+    let barred = FOLDERS.map(|folder| Outage::Barred(node.host, "PUT", folder));
+    suffer(world, &barred, world.plan.node.cluster.lease * 3 / 4).await;
     world.bundles.lock().lost_head = LostHead::Armed;
     join(crash(world, node), world.sleep(world.rng.millis(10_000..30_000))).await;
     let mut facts = world.bundles.lock();

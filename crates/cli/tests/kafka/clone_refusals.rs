@@ -268,7 +268,8 @@ pub async fn a_clone_that_has_lost_a_file_is_rebuilt(world: &World) {
     world.succeed("verify frail2", "1 rows").await;
 
     world.cluster.lose_manifest("frail2/counts/0").await.unwrap();
-    world.succeed("rebuild frail2/counts/0", "").await;
+    // The node has restarted, so nothing tells the settings.
+    world.succeed("rebuild frail2/counts/0 --retention 0s --prefix-bytes 0", "").await;
     world.succeed("verify frail2", "1 rows").await;
 }
 

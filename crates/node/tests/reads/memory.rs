@@ -230,10 +230,8 @@ async fn a_dense_message_that_is_malformed_only_at_its_end_is_not_decoded() {
 async fn a_manifest_update_is_not_decoded_unless_there_is_memory_for_its_files() {
     let empty = |tag| field(tag, Vec::new()).repeat(300_000);
     let (runs, hot_parts, claims) = (empty(7), field(9, empty(2)), empty(11));
-    let (files, undone_files) = (field(7, empty(1)), field(12, field(2, empty(1))));
-    let kept = || field(2, empty(1));
-    let (kept_files, released_files) = (field(13, kept()), field(12, field(5, kept())));
-    let manifests = [runs, hot_parts, claims, files, undone_files, kept_files, released_files];
+    let (files, kept_files) = (field(7, empty(1)), field(13, field(2, empty(1))));
+    let manifests = [runs, hot_parts, claims, files, kept_files];
     let updates = manifests.map(|it| field(1, checksummed(it, b"mani")));
     let store = Store::new().await;
     store.rig.ledger.take(store.rig.ledger.free_bytes() as u64 - (64 << 20));

@@ -154,7 +154,8 @@ async fn a_watch_ends_as_soon_as_a_snapshot_is_durable() {
     let Ok(reply::Body::Progress(progress)) = rig.call(request::Body::Watch(watch)).await else {
         panic!()
     };
-    assert_eq!((progress.last_snapshot, (rig.env.now() - began).as_secs()), (7, 1));
+    // One bundle allows the partition's first object, and the next has the snapshot.
+    assert_eq!((progress.last_snapshot, (rig.env.now() - began).as_secs()), (7, 2));
 }
 
 #[tokio::test(start_paused = true)]
