@@ -45,3 +45,5 @@ Manifests that are out of date now count as dead pieces. The test drops one of t
 | Nodes that started together sealed each other, for 3 s. | Each founder sealed every author that it saw. | A founder waits up to half a lease while another node is starting. None is sealed in 30 starts of 2 to 6 nodes. |
 | An idle node wrote a base 20 s after it was given unused slots. The oracle had been eased to 300 s for that. | Any bundle began a chain. | One without a manifest does not. The oracle is back at 150 s. |
 | With 500 ms a request, a node of 32 MiB refuses over 5% of the segments, where it refused under 5%. | A flush takes 1.5 to 2.1 s, and took 1.04: it waits for the bundle on its way, then for a PUT, then for the seal. | None. It is a known issue. To send the next bundle while the seal is looked for would save about a quarter, and needs the model first. |
+| A node whose bundles failed kept its tasks for good. The checker found it on real processes. | Only the upload of a file showed that a peer's uploads worked, and peers whose files were all pieces made none. | A peer whose bundle has worked since makes a trial upload. To count the bundle itself would vouch wrongly while files fail everywhere. |
+| Seed 9000000000067 left a bundle. | The new fault did not put a lost head back if no slot needed its data. The placement still named it, so a slot was rightly refused. | The fault puts it back until the member is swept. |

@@ -42,6 +42,7 @@ fn uploading(failing_s: u64, succeeded_s_ago: u64) -> Ailments {
         tried_ago: Duration::ZERO,
         files_fail: failing_s > 0,
         succeeded_ago: Some(Duration::from_secs(succeeded_s_ago)),
+        committed_ago: None,
     };
     Ailments { uploads, ..Ailments::default() }
 }
@@ -410,6 +411,22 @@ async fn a_node_whose_uploads_fail_loses_its_tasks_only_once_those_of_others_hav
     (1..3).for_each(|node| world.ail(node, uploading(0, 2)));
     assert_loses_its_tasks(&mut world, 0, 4, Trouble::UploadsFail).await;
     assert_comes_back(&mut world).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn peers_whose_files_are_all_pieces_vouch_by_a_trial_once_their_bundles_have_worked() {
+    for (committed_s_ago, vouches) in [(50, false), (1, true)] {
+        let (mut world, mut failing) = (World::running(1, 3, 12).await, uploading(30, 50));
+        failing.uploads.files_fail = false;
+        world.ail(0, failing);
+        let committed_ago = Some(Duration::from_secs(committed_s_ago));
+        let uploads = Uploads { committed_ago, ..Uploads::default() };
+        (1..3).for_each(|node| world.ail(node, Ailments { uploads, ..Ailments::default() }));
+        world.store.lock().requests.clear();
+        world.run(5).await;
+        // Only a trial is deleted.
+        assert_eq!(world.store.lock().requests.contains_key("DELETE"), vouches);
+    }
 }
 
 /// After the outage, the first node's last attempt still hangs, or it backs off, while the others upload.

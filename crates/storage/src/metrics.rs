@@ -26,7 +26,7 @@ pub struct Requests {
     pub failures: u64,
 }
 
-/// How the uploads have fared: the PUTs of files, and the swaps that commit them. A flush needs both, so this
+/// How the uploads have fared: the PUTs of files, and of the bundles that commit them. A flush needs both, so this
 /// is of the kind that has fared worse.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Uploads {
@@ -34,8 +34,10 @@ pub struct Uploads {
     pub failing_for: Duration,
     /// When the latest of those began. It may have failed for a fault that has ended since.
     pub tried_ago: Duration,
-    /// How long ago both a file and a swap had last succeeded, or a trial upload, which has no swap.
+    /// How long ago both a file and a bundle had last succeeded, or a trial upload, which has no bundle.
     pub succeeded_ago: Option<Duration>,
+    /// How long ago both copies of a bundle had. A node whose files are all pieces uploads nothing else.
+    pub committed_ago: Option<Duration>,
     /// The PUTs of files are among those that fail.
     pub files_fail: bool,
 }
@@ -145,6 +147,13 @@ impl MeteredBucket {
             failing_for: worst.map_or(Duration::ZERO, |(since, _)| now - since),
             tried_ago: worst.map_or(Duration::ZERO, |(since, tried)| now - tried.max(since)),
             succeeded_ago: succeeded.max(state.trial_succeeded).map(|at| now - at),
+            committed_ago: state
+                .commits
+                .iter()
+                .map(|it| it.succeeded)
+                .min()
+                .flatten()
+                .map(|at| now - at),
             files_fail: state.uploads.failing_since(now).is_some(),
         }
     }
@@ -376,7 +385,7 @@ mod tests {
     fn metered() -> (Storage, Arc<MeteredBucket>) {
         let env = Env::seeded(1);
         let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env)));
-        storage.metered(|path| Some(path.split_once('/')?.0), ["manifests", "spares"])
+        storage.metered(|path| Some(path.split_once('/')?.0), ["bundles", "twins"])
     }
 
     #[tokio::test]
@@ -405,6 +414,7 @@ mod tests {
                 failing_for,
                 tried_ago: ATTEMPT_TIMEOUT,
                 succeeded_ago: None,
+                committed_ago: None,
                 files_fail: true,
             };
             assert_eq!(hang().await, failing);
@@ -421,14 +431,14 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn uploads_fail_while_their_commits_do_though_all_other_writes_work() {
         for (folder, [failing, other]) in
-            [["manifests/1", "spares/1"], ["spares/1", "manifests/1"]].into_iter().enumerate()
+            [["bundles/1", "twins/1"], ["twins/1", "bundles/1"]].into_iter().enumerate()
         {
             let (storage, metered) = metered();
             let hanging =
                 metered.count::<()>(Kind::Commit(folder), failing, std::future::pending());
             metered.env.timeout(ATTEMPT_TIMEOUT, hanging).await.unwrap_err();
             storage.put("files/1", "file".into()).await.unwrap();
-            storage.swap("fences/1", None, "fence".into()).await.unwrap();
+            storage.swap("cluster/1", None, "lease".into()).await.unwrap();
             storage.swap(other, None, "manifest".into()).await.unwrap();
             assert_eq!(metered.uploads().failing_for, ATTEMPT_TIMEOUT);
             storage.swap(failing, None, "manifest".into()).await.unwrap();
@@ -439,13 +449,13 @@ mod tests {
     /// A peer takes a success between two of its own failures for proof that the fault is its own.
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "it dates a success within the outage")]
-    async fn no_flush_is_said_to_have_worked_while_spares_failed() {
+    async fn no_flush_is_said_to_have_worked_while_twins_failed() {
         let (storage, metered) = metered();
         storage.put("files/1", "file".into()).await.unwrap();
-        storage.swap("manifests/1", None, "manifest".into()).await.unwrap();
-        let hanging = metered.count::<()>(Kind::Commit(1), "spares/1", std::future::pending());
+        storage.swap("bundles/1", None, "manifest".into()).await.unwrap();
+        let hanging = metered.count::<()>(Kind::Commit(1), "twins/1", std::future::pending());
         metered.env.timeout(ATTEMPT_TIMEOUT, hanging).await.unwrap_err();
-        storage.swap("spares/1", None, "manifest".into()).await.unwrap();
+        storage.swap("twins/1", None, "manifest".into()).await.unwrap();
         let ago = metered.uploads().succeeded_ago;
         assert_eq!(ago, Some(Duration::ZERO), "it dates a success within the outage");
     }
@@ -453,7 +463,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_trial_shows_that_uploads_work_long_after_the_last_commit() {
         let (storage, metered) = metered();
-        storage.swap("manifests/1", None, "manifest".into()).await.unwrap();
+        storage.swap("bundles/1", None, "manifest".into()).await.unwrap();
         metered.env.sleep(60 * SECOND).await;
         storage.put("trial", "bytes".into()).await.unwrap();
         assert_eq!(metered.uploads().succeeded_ago, Some(Duration::ZERO));
@@ -477,10 +487,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn no_other_swap_says_anything_of_uploads() {
         let (storage, metered) = metered();
-        storage.swap("manifests/1", None, "manifest".into()).await.unwrap();
+        storage.swap("bundles/1", None, "manifest".into()).await.unwrap();
         metered.env.sleep(SECOND).await;
         storage.put("files/1", "file".into()).await.unwrap();
-        storage.swap("fences/1", None, "fence".into()).await.unwrap();
+        storage.swap("cluster/1", None, "lease".into()).await.unwrap();
         assert_eq!(metered.uploads().succeeded_ago, Some(SECOND));
     }
 

@@ -66,9 +66,13 @@ pub(crate) async fn lose_a_head(world: &Arc<World>) -> Option<()> {
     join(crash(world, node), world.sleep(world.rng.millis(10_000..30_000))).await;
     let mut facts = world.bundles.lock();
     let LostHead::Missing(copies) = std::mem::take(&mut facts.lost_head) else { return None };
+    // Until its bundles are swept, a slot may name the member as a source, even if it needs nothing of it.
+    let stored = world.objects.stored_paths();
+    let unswept =
+        Vec::from_iter(stored.iter().filter_map(|it| Some(BundleId::of_path(it)?.0.author)));
     for (path, whole) in copies {
         facts.damaged.remove(&path);
-        if facts.needed_authors().iter().any(|it| Some(it.1) == Author::of_path(&path)) {
+        if Author::of_path(&path).is_some_and(|it| unswept.contains(&it)) {
             world.objects.tamper(&path, Some(whole));
         }
     }

@@ -3,9 +3,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::{join_all, select_ok};
-use tidemark_protocol::wire::{FailedRead, Trouble};
+use tidemark_protocol::wire::{FailedRead, Probe, Trouble};
 
 use super::Limits;
 use crate::cluster_state::Shared;
@@ -33,8 +34,13 @@ pub(super) async fn upload_loop(shared: &Shared, host: &dyn Host) {
         env.sleep(limits.probe_timeout).await;
         let uploads = host.uploads();
         let is_in_doubt = stripes > 1 && !uploads.failing_for.is_zero();
+        // A trial says nothing about bundles, so where only those fail, one of its own must have worked since.
+        let can_vouch = |says: &Probe| {
+            let recent = Duration::from_micros(says.uploads_failing_us) / 2;
+            says.file_uploads_fail || uploads.committed_ago.is_some_and(|ago| ago < recent)
+        };
         let owes_proof = uploads.succeeded_ago.is_none_or(|ago| ago >= limits.probe_timeout)
-            && review.lock().peers().any(|says| says.file_uploads_fail);
+            && review.lock().peers().any(can_vouch);
         if is_in_doubt || owes_proof || review.lock().trouble() == Trouble::UploadsFail {
             let trials = (env.random() as usize % stripes..).take(stripes.min(2)).map(trial);
             match select_ok(trials).await.map(|(path, _)| path) {
