@@ -186,6 +186,7 @@ Later the oracle came to check each placement's terms and sources, and each look
 | `ClaimFirst` | 3000000000013 | segment accepted at a wrong offset |
 | `OrphansAfterClaim` | 3000000000020 | false alarm |
 | `DeleteAfterConfirming` | 3000000000022 | successor would lose a commit |
+| `Floor` | 37, once the fault gave the lease time to report the head; 150 had missed it before | manifest went back |
 | `SealTwin` | 59, after 50 others had missed it | offset reported durable too early |
 
 Thirty seeds with random faults caught only eleven, since a deposed member hears of that from its lease before it reads a seal. `bad_takeovers.rs` cuts a zombie off from its lease alone, and keeps successors from reading.
