@@ -104,7 +104,7 @@ impl RowCaches {
     }
 
     /// How much more can be protected before something else that is protected has to go.
-    pub(super) fn protected_room_bytes(&self) -> u64 {
+    pub fn protected_room_bytes(&self) -> u64 {
         let calm_bytes = self.memory.calm_row_room_bytes();
         let room_bytes = calm_bytes - calm_bytes / MIN_PROBATION_PART;
         (room_bytes.min(self.memory.row_room_bytes()))

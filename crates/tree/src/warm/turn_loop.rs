@@ -8,9 +8,12 @@ use tidemark_env::Env;
 use crate::manifest::VersionSets;
 use crate::resources::Priority;
 use crate::row_cache::{MIN_TURN, RowCaches};
+use crate::version::HotSet;
 
 /// Those loads take at most this part of the GET budget.
 const TURN_GETS_PART: u32 = 4;
+/// Their pace is set anew after this long, since memory may have come free.
+const TURN_PACE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// `get_interval` is the time between two GETs at the budget's full rate.
 pub async fn turn_loop(
@@ -20,25 +23,32 @@ pub async fn turn_loop(
     get_interval: Duration,
 ) {
     loop {
-        let (mut waiting, mut saved) = (Vec::new(), 0);
+        let (mut waiting, mut saved, mut wanted, mut wanted_bytes) = (Vec::new(), 0, 0, 0);
         for replica in replicas.all() {
-            let rows = replica.rows();
-            saved += u32::from(rows.is_saved());
-            waiting.extend(rows.wanted_since().map(|since| (since, Arc::downgrade(&replica))));
+            let Some(version) = replica.current() else { continue };
+            saved += u64::from(version.rows.is_saved());
+            let Some(since) = version.rows.wanted_since() else { continue };
+            wanted += 1;
+            wanted_bytes += version.hot_set.as_ref().map_or(0, HotSet::size_bytes);
+            // One that is on its way is looked at again, since it may only be a flush that has the table.
+            if !version.rows.warm_up.is_filling() {
+                waiting.push((since, Arc::downgrade(&replica)));
+            }
         }
-        if waiting.is_empty() {
+        if wanted == 0 {
             caches.turns.wanted.notified().await;
             continue;
         }
-        // At that pace half of the images in memory have had their turn, and can make way.
-        let gap = (get_interval * TURN_GETS_PART).max(2 * MIN_TURN / (saved + 1));
+        // At that pace half of the images that fit in memory have had their turn, and can make way.
+        let fitting = saved + caches.protected_room_bytes() / (wanted_bytes / wanted).max(1);
+        let gap =
+            (get_interval * TURN_GETS_PART).max(2 * MIN_TURN / (fitting.min(1 << 20) as u32 + 1));
         waiting.sort_by_key(|(since, _)| *since);
-        waiting.retain(|(_, it)| it.upgrade().is_some_and(|it| !it.rows().warm_up.is_filling()));
-        // Those that are on their way are looked at again, since it may only be a flush that has the table.
         if waiting.is_empty() {
-            env.sleep(gap).await;
+            env.sleep(gap.clamp(TURN_PACE_INTERVAL / 10, TURN_PACE_INTERVAL)).await;
         }
-        for (_, replica) in waiting {
+        let began = env.now();
+        for (_, replica) in waiting.iter().take_while(|_| env.now() - began < TURN_PACE_INTERVAL) {
             replica.upgrade().inspect(|it| it.start_row_catch_up(Priority::Warming));
             env.sleep(gap).await;
         }

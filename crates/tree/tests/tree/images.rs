@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use futures::future::{join, join_all};
+use tidemark_limits::MemoryLedger;
 use tidemark_protocol::{Direction, KeyRange, Prefix, Settings, Timestamp};
 use tidemark_tree::{Config, PartitionMeta, Row, Warmth, Writer};
 
@@ -123,10 +124,14 @@ async fn nor_do_the_newest_rows_of_prefixes_that_were_appended_to() {
     view.verify_cache().await.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
-async fn images_that_do_not_all_fit_take_turns_and_lose_no_row() {
-    const TASKS: u32 = 10;
-    let (world, hot) = (World::new(1), || (0..ROWS).step_by(16));
+const TASKS: u32 = 10;
+
+fn hot() -> impl Iterator<Item = u64> {
+    (0..ROWS).step_by(16)
+}
+
+/// A node that has taken over [`TASKS`] trees, each with an image of the [`hot`] rows.
+async fn take_over_images(world: &World, config: &Config) -> (Node, Vec<Writer>) {
     for task in 0..TASKS {
         let node = world.node(&Config { memory_bytes: 1 << 30, ..cold() }, None);
         put(&world.node(&cold(), None).tree_of(task).claim(&|| true).await.unwrap(), 0..ROWS)
@@ -138,11 +143,35 @@ async fn images_that_do_not_all_fit_take_turns_and_lose_no_row() {
         }
         writer.save_hot_set().await;
     }
-    let (node, mut writers) = (world.node(&cold(), None), Vec::new());
+    let (node, mut writers) = (world.node(config, None), Vec::new());
     for task in 0..TASKS {
         writers.push(node.tree_of(task).claim(&|| true).await.unwrap());
         world.env.sleep(FLUSH_AGE).await;
     }
+    (node, writers)
+}
+
+#[tokio::test(start_paused = true)]
+async fn images_that_a_passing_shortage_has_evicted_come_back_together() {
+    let (world, ledger) = (World::new(1), MemoryLedger::new(64 << 20, 1 << 20));
+    let config = Config { memory_bytes: 32 << 20, ledger: ledger.clone(), ..cold() };
+    let (node, writers) = take_over_images(&world, &config).await;
+    for other_bytes in [128 << 20, 0] {
+        ledger.reconcile(|| other_bytes);
+        node.forest.fit_memory();
+        world.env.sleep(FLUSH_AGE).await;
+    }
+    assert_eq!(node.metric("row_cache_bytes"), 0);
+    let began = world.env.now();
+    join_all(writers.iter().map(|writer| read(writer, hot()))).await;
+    assert!(world.env.now() - began < FLUSH_AGE / 10, "{:?}", world.env.now() - began);
+    assert_eq!(node.metric("miss_gets"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn images_that_do_not_all_fit_take_turns_and_lose_no_row() {
+    let world = World::new(1);
+    let (node, mut writers) = take_over_images(&world, &cold()).await;
     let keep_reading = async |writer: &Writer| {
         for _ in 0..20 {
             let began = world.env.now();
