@@ -85,6 +85,9 @@ impl Error {
     }
 }
 
+/// Called as memory is allocated for a response's body. What it gives is dropped when the attempt ends.
+pub type OnBody = Arc<dyn Fn() -> Box<dyn Send> + Send + Sync>;
+
 /// Single attempts at requests to object storage. Paths are relative, with `/` between steps.
 #[async_trait]
 pub trait Bucket: Send + Sync + 'static {
@@ -101,6 +104,10 @@ pub trait Bucket: Send + Sync + 'static {
 
     /// Part of an object; short or empty if the object ends first.
     async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error>;
+    /// As [`Bucket::get_range`]. A bucket that allocates the result long before it returns calls `on_body` then.
+    async fn download(&self, path: &str, range: Range<u64>, _: OnBody) -> Result<Bytes, Error> {
+        self.get_range(path, range).await
+    }
     /// Writes an object, atomically with checking `condition`.
     async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error>;
     /// Every object under the folder `prefix`, at any depth, in order.

@@ -13,7 +13,7 @@ use tidemark_env::{Env, Instant};
 use crate::constants::{
     ATTEMPT_TIMEOUT, MAX_FAILED_READS, REFUSAL_WARN_INTERVAL, SILENCE_EXPIRY, SILENCE_WARN_AFTER,
 };
-use crate::{Bucket, Condition, Error, Listed, Object, Storage, Tag, TooLarge, Visitor};
+use crate::{Bucket, Condition, Error, Listed, Object, OnBody, Storage, Tag, TooLarge, Visitor};
 
 /// How many attempts were made, by what they cost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -336,6 +336,16 @@ impl Bucket for MeteredBucket {
     async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
         self.count(Kind::Get(range.start, range.end), path, self.bucket.get_range(path, range))
             .await
+    }
+
+    async fn download(
+        &self,
+        path: &str,
+        range: Range<u64>,
+        on_body: OnBody,
+    ) -> Result<Bytes, Error> {
+        let kind = Kind::Get(range.start, range.end);
+        self.count(kind, path, self.bucket.download(path, range, on_body)).await
     }
 
     async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {

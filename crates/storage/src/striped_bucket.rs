@@ -11,7 +11,8 @@ use tidemark_env::Env;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Bucket, Condition, Error, Listed, Object, ProbeError, Storage, Swap, Tag, TooLarge, Visitor,
+    Bucket, Condition, Error, Listed, Object, OnBody, ProbeError, Storage, Swap, Tag, TooLarge,
+    Visitor,
 };
 
 const FOLDER: &str = "stripes";
@@ -151,6 +152,15 @@ impl Bucket for Striped {
 
     async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
         self.stripes[self.index_of(path)].get_range(path, range).await
+    }
+
+    async fn download(
+        &self,
+        path: &str,
+        range: Range<u64>,
+        on_body: OnBody,
+    ) -> Result<Bytes, Error> {
+        self.stripes[self.index_of(path)].download(path, range, on_body).await
     }
 
     async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {

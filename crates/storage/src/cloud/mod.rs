@@ -37,7 +37,7 @@ use crate::constants::{
     BODY_PIECE_BYTES, IDLE_LONG_CONNECTIONS, IDLE_SHORT_CONNECTIONS, LONG_CONNECTION_BYTES,
     LONG_RANGE_BYTES,
 };
-use crate::{Bucket, Condition, Error, Listed, Object, Tag, TooLarge, Visitor};
+use crate::{Bucket, Condition, Error, Listed, Object, OnBody, Tag, TooLarge, Visitor};
 
 /// A [`Bucket`] at a cloud provider, or at anything that speaks S3.
 pub struct Cloud {
@@ -175,13 +175,27 @@ impl Bucket for Cloud {
     }
 
     async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        self.download(path, range, Arc::new(|| Box::new(()))).await
+    }
+
+    async fn download(
+        &self,
+        path: &str,
+        range: Range<u64>,
+        on_body: OnBody,
+    ) -> Result<Bytes, Error> {
         let path = Path::from(path);
         let is_long = range.end.saturating_sub(range.start) > LONG_RANGE_BYTES;
         let pick: fn(&Client) -> &_ = if is_long { |it| &it.bulk } else { |it| &it.store };
         self.request_with(pick, |store| async move {
-            let error = match store.get_range(&path, range.clone()).await {
+            let options = GetOptions::new().with_range(Some(range.clone()));
+            let error = match store.get_opts(&path, options).await {
+                Ok(result) => {
+                    let _allocated = on_body();
+                    return result.bytes().await;
+                }
                 Err(error @ object_store::Error::Generic { .. }) => error,
-                other => return other,
+                Err(other) => return Err(other),
             };
             // A range beyond a truncated object's end has no error class of its own, and must not
             // pass for an outage.

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_storage::Error as StorageError;
+use tidemark_storage::{Error as StorageError, OnBody};
 use tokio::sync::mpsc;
 
 use super::partition_io::PartitionIo;
@@ -24,9 +24,7 @@ pub(super) async fn get_range(
     range: Range<u64>,
     priority: Priority,
 ) -> Response {
-    let counter = if priority.is_read() { Counter::MissGets } else { Counter::BackgroundGets };
-    io.stats.count(counter, 1);
-    io.resources.hedges.earn();
+    count(io, priority);
     if priority.is_read() && range.end - range.start <= MAX_HEDGED_BYTES {
         get_hedged(io, path, range).await
     } else {
@@ -34,6 +32,29 @@ pub(super) async fn get_range(
         let _connection = io.resources.connections.acquire().await;
         io.resources.storage.get_range(path, range, permit).await
     }
+}
+
+/// As [`get_range`], with no hedge, for a caller whose grant covers the result. While that arrives it is measured,
+/// and so must not count as promised too.
+pub(super) async fn download(
+    io: &Arc<PartitionIo>,
+    path: &str,
+    range: Range<u64>,
+    priority: Priority,
+) -> Response {
+    count(io, priority);
+    let Resources { memory, connections, storage, .. } = &*io.resources;
+    let (memory, size_bytes) = (memory.clone(), range.end - range.start);
+    let on_body: OnBody = Arc::new(move || Box::new(memory.filled(size_bytes)));
+    let permit = || async { io.get_permit(priority).await.is_ok() };
+    let _connection = connections.acquire().await;
+    storage.download(path, range, permit, on_body).await
+}
+
+fn count(io: &PartitionIo, priority: Priority) {
+    let counter = if priority.is_read() { Counter::MissGets } else { Counter::BackgroundGets };
+    io.stats.count(counter, 1);
+    io.resources.hedges.earn();
 }
 
 async fn get_hedged(io: &Arc<PartitionIo>, path: &str, range: Range<u64>) -> Response {

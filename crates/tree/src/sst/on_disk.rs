@@ -320,8 +320,9 @@ impl Sst {
         priority: Priority,
     ) -> Result<(), Error> {
         self.get_permit(priority).await?;
-        let bytes = self.fetch(range.clone(), priority).await?;
+        let bytes = self.fetch_granted(range.clone(), priority).await?;
         let bytes = whole(bytes, &range).map_err(|problem| self.corrupt(problem))?;
+        let _filled = self.io.resources.memory.filled(range.end - range.start);
         if range == (0..self.meta.size_bytes()) && !self.has_filters() {
             let index_filter = IndexFilter::of_file(&self.meta, &bytes);
             let index_filter = index_filter.map_err(|problem| self.corrupt(problem))?;

@@ -69,6 +69,24 @@ async fn a_node_fills_for_reads_only_until_its_primaries_have_their_files() {
     tokio::join!(biased; watch, async { while standby.follow(update(&other)).await.is_err() {} });
 }
 
+/// The ledger adds what is promised to what it measures, so it would seem to run out, and hold reads back.
+#[tokio::test(start_paused = true)]
+async fn a_download_that_is_arriving_no_longer_counts_as_promised() {
+    let config = || Config { file_bytes: 2 << 20, ..Config::default() };
+    let (world, own) = (&World::new(1), config());
+    let (old, new) = (world.node(&config(), None), on_slow_link(world, &own));
+    written(tree(&old, "a", 0), 8).await;
+    let primary = tree(&new, "a", 0);
+    let _writer = primary.claim(&|| true).await;
+    let (mut granted_bytes, mut promised_bytes) = (0, 0);
+    while primary.lacking_bytes() > 0 {
+        granted_bytes += new.metric("buffer_bytes");
+        promised_bytes += own.ledger.promised_bytes() as u64;
+        world.env.sleep(Duration::from_millis(7)).await;
+    }
+    assert!(4 * promised_bytes < granted_bytes, "{promised_bytes} of {granted_bytes}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn primaries_fill_before_standbys_and_task_by_task_at_the_rate_of_the_link() {
     let world = &World::new(1);

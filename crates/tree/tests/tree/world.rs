@@ -14,7 +14,7 @@ use tidemark_protocol::{
     Direction, Incarnation, KeyRange, PartitionId, Record, Records, RecordsBuilder, Settings,
     Timestamp,
 };
-use tidemark_storage::{Bucket, Cloud, Condition, Error, Listed, Object, Storage, Tag};
+use tidemark_storage::{Bucket, Cloud, Condition, Error, Listed, Object, OnBody, Storage, Tag};
 use tidemark_tree::{
     CacheIndex, CachedFile, Config, FileCache, FileWrite, Forest, MemoryCache, MemoryFiles,
     PartitionMeta, Row, Tree, View, Writer,
@@ -185,7 +185,17 @@ impl Bucket for Link {
     }
 
     async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        self.download(path, range, Arc::new(|| Box::new(()))).await
+    }
+
+    async fn download(
+        &self,
+        path: &str,
+        range: Range<u64>,
+        on_body: OnBody,
+    ) -> Result<Bytes, Error> {
         self.send(path).await?;
+        let _allocated = on_body();
         let bytes = self.cloud.get_range(path, range).await?;
         let bytes_per_ms = self.state.lock().bytes_per_ms;
         for piece in bytes_per_ms.into_iter().flat_map(|size| bytes.chunks(size)) {
