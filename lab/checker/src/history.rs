@@ -212,15 +212,6 @@ pub enum NodeCall {
     Forged(Forgery, Reply),
     /// The store was dropped.
     Dropped,
-    /// The manifest is about to be corrupted or deleted. This is recorded before it is.
-    ManifestCorrupted,
-    /// An earlier manifest is about to be restored. This is recorded before it is.
-    RestoreBegan {
-        /// The backup's durable offset.
-        durable: u64,
-    },
-    /// The backup's files are restored too, and the partition has passed a verification.
-    RestoreEnded,
     /// A call failed with `Corrupt`, and this message names one of the partition's objects.
     Corrupt(String),
 }

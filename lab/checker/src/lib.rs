@@ -8,7 +8,6 @@ mod changelog;
 mod checker;
 mod commit_matcher;
 mod constants;
-mod durability;
 mod history;
 mod owner;
 mod partition;

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use crate::changelog::{Changelog, Overlay};
 use crate::commit_matcher::CommitMatcher;
-use crate::durability::Durability;
 use crate::running_max::RunningMax;
 use crate::verdict::Seconds;
 use crate::{
@@ -21,7 +20,8 @@ pub(crate) struct Partition {
     log_end: RunningMax<u64>,
     /// The [`rank`] of the lowest epoch that is not fenced.
     epoch: RunningMax<u64>,
-    durable: Durability,
+    /// The incarnation, and its durable offset.
+    durable: RunningMax<(u64, u64)>,
     /// The incarnation, and the offset below which it serves no external reader.
     filled_at: RunningMax<(u64, u64)>,
     /// As last reported.
@@ -79,10 +79,7 @@ impl Partition {
             }
             NodeCall::Forged(forgery, reply) => return self.check_forgery(forgery, reply, verdict),
             NodeCall::Dropped => return self.epoch.raise(at, self.epoch.before(sent) | DROPPED),
-            NodeCall::ManifestCorrupted => return self.durable.note_corruption(at),
-            NodeCall::RestoreBegan { durable } => return self.durable.begin_restore(at, durable),
-            NodeCall::RestoreEnded => return self.durable.end_restore(at),
-            NodeCall::Corrupt(error) => return self.check_corruption(sent, at, &error, verdict),
+            NodeCall::Corrupt(error) => return self.check_corruption(at, &error, verdict),
         };
         if needed <= self.log.end() {
             self.compare(at, &node_call, verdict);
@@ -142,7 +139,8 @@ impl Partition {
         state: Observation,
         verdict: &mut Verdict,
     ) -> u64 {
-        let earlier = self.durable.report(sent, at, state);
+        let earlier = self.durable.before(sent);
+        self.durable.raise(at, (state.incarnation, state.durable));
         if (state.incarnation, state.durable) < earlier || state.applied < state.durable {
             let summary = format!(
                 "{} store {} reported {state:?}, after (incarnation, durable) was {earlier:?}",
@@ -155,10 +153,7 @@ impl Partition {
         state.applied
     }
 
-    fn check_corruption(&self, sent: Micros, at: Micros, error: &str, verdict: &mut Verdict) {
-        if self.durable.was_under_repair(sent, at) {
-            return verdict.reach("corrupt_during_a_repair");
-        }
+    fn check_corruption(&self, at: Micros, error: &str, verdict: &mut Verdict) {
         let summary = format!("{} store {} failed with: {error}", Seconds(at), self.store);
         verdict.violate(Promise::Recovers, summary, Vec::new());
     }

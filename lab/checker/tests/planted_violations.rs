@@ -180,57 +180,9 @@ fn a_durable_offset_that_falls_is_caught() {
     caught(Promise::Saved, "takeover", &[granted(2, 9, state(1, 2, 2))]);
 }
 
-fn durable(durable: u64) -> Event {
-    called(NodeCall::Offsets(state(1, durable, durable)))
-}
-
-/// The durable offset is 9, and a backup from offset 3 is restored.
-fn restored(during: &[Event], after: &[Event]) -> Vec<Event> {
-    let began = [durable(9), called(NodeCall::RestoreBegan { durable: 3 })];
-    [&began, during, &[called(NodeCall::RestoreEnded)], after].concat()
-}
-
 #[test]
-fn a_restore_lets_the_durable_offset_fall_once_and_no_lower_than_the_copy() {
-    for lines in [restored(&[durable(9), durable(3)], &[]), restored(&[], &[durable(3)])] {
-        assert_eq!(planted("last", &lines).violations, 0);
-    }
-    caught(Promise::Saved, "last", &restored(&[durable(2)], &[]));
-    caught(Promise::Saved, "last", &restored(&[], &[durable(2)]));
-    caught(Promise::Saved, "last", &restored(&[durable(5), durable(3)], &[]));
-    caught(Promise::Saved, "last", &restored(&[], &[durable(9), durable(3)]));
-    caught(Promise::Saved, "last", &[durable(9), called(NodeCall::ManifestCorrupted), durable(3)]);
-    let earlier_incarnation = called(NodeCall::Offsets(state(0, 3, 3)));
-    caught(Promise::Saved, "last", &restored(&[earlier_incarnation], &[]));
-}
-
-#[test]
-fn a_restore_excuses_no_wrong_read_and_no_earlier_owner() {
-    let during = |promise, line| caught(promise, "last", &restored(&[durable(3), line], &[]));
-    during(Promise::ExactPrefix, outside(0, 3, &[(2, 12), (3, 14), (4, 15)]));
-    during(Promise::Fresh, outside(9, 3, &[(1, 11), (2, 12)]));
-    during(Promise::Fresh, read(NEW, Query::Get(1), &[(1, 11)]));
-    during(Promise::Fenced, segment(1, 3, 5, &[], Reply::Accepted));
-    during(Promise::Fenced, granted(1, 9, state(1, 3, 3)));
-    during(Promise::Fenced, opened(OwnerId { process: 3, open: 0 }, 2, 9, Some(14)));
-}
-
-#[test]
-fn corruption_is_caught_unless_its_partition_is_under_repair() {
-    let corrupt = || called(NodeCall::Corrupt(String::new()));
-    let corrupted = [called(NodeCall::ManifestCorrupted), corrupt()];
-    let repair = [&corrupted[..], &restored(&[corrupt()], &[])].concat();
-    assert_eq!(planted("last", &repair).violations, 0);
-    caught(Promise::Recovers, "last", &[corrupt(), called(NodeCall::ManifestCorrupted)]);
-    caught(Promise::Recovers, "last", &restored(&[], &[corrupt()]));
-}
-
-#[test]
-fn a_restore_excuses_nothing_in_another_partition() {
-    let elsewhere = |node_call| Event::Partition { task: 1, store: 0, sent: 0, node_call };
-    let began = elsewhere(NodeCall::RestoreBegan { durable: 3 });
-    caught(Promise::Saved, "last", &[durable(9), began.clone(), durable(3)]);
-    caught(Promise::Recovers, "last", &[began, called(NodeCall::Corrupt(String::new()))]);
+fn corruption_is_caught() {
+    caught(Promise::Recovers, "last", &[called(NodeCall::Corrupt(String::new()))]);
 }
 
 #[test]
