@@ -12,7 +12,7 @@ pub struct MemoryLedger {
     /// Entered, and not known to be allocated yet.
     promised_bytes: Arc<AtomicI64>,
     excess_bytes: Arc<AtomicU64>,
-    /// The part of what was entered that is connections' buffers.
+    /// The part of what was entered that is connections' buffers, and their requests and replies that wait.
     connection_bytes: Arc<AtomicU64>,
     limit_bytes: i64,
     reserve_bytes: u64,
@@ -84,13 +84,13 @@ impl MemoryLedger {
         self.free_bytes.fetch_add(bytes as i64, Relaxed);
     }
 
-    /// For a connection's buffer whose size has changed.
+    /// For something of a connection whose size has changed.
     pub fn recharge(&self, before_bytes: u64, after_bytes: u64) {
         self.free_bytes.fetch_add(before_bytes as i64 - after_bytes as i64, Relaxed);
         self.connection_bytes.fetch_add(after_bytes.wrapping_sub(before_bytes), Relaxed);
     }
 
-    /// What connections' buffers hold.
+    /// What connections hold.
     pub fn connection_bytes(&self) -> u64 {
         self.connection_bytes.load(Relaxed)
     }

@@ -117,7 +117,7 @@ impl Share {
     pub fn charge(self: &Arc<Self>, bytes: u64) -> Charge {
         self.used_bytes.fetch_add(bytes, Relaxed);
         self.pool.used_bytes.fetch_add(bytes, Relaxed);
-        self.pool.ledger.take(bytes);
+        self.pool.ledger.recharge(0, bytes);
         Charge { share: self.clone(), bytes, is_pinned: AtomicBool::new(false) }
     }
 }
@@ -138,7 +138,7 @@ impl Drop for Charge {
         }
         self.share.used_bytes.fetch_sub(self.bytes, Relaxed);
         self.share.pool.used_bytes.fetch_sub(self.bytes, Relaxed);
-        self.share.pool.ledger.give_back(self.bytes);
+        self.share.pool.ledger.recharge(self.bytes, 0);
     }
 }
 

@@ -97,7 +97,8 @@ impl ReadPool {
     /// Those are evicted or held back as memory runs out, so a writer need not give way to them.
     pub fn has_room_but_for_callers(&self, bytes: u64) -> bool {
         let ledger = &self.memory.ledger;
-        let room_bytes = (ledger.connection_bytes() + self.lent_bytes())
+        // The ledger has a loan twice: as a promise, and as measured once it is filled.
+        let room_bytes = (ledger.connection_bytes() + 2 * self.lent_bytes())
             .saturating_add_signed(self.memory.cedable_bytes(true));
         ledger.excess_bytes() == 0 && room_bytes >= bytes + HUGE_READ_BYTES + MIN_CONNECTION_BYTES
     }
