@@ -237,7 +237,7 @@ impl Task {
         let Some(ahead) = ahead else { return finish.await };
         let (outcome, took) =
             ahead.watch(&self.owner.client.env, finish, |next| self.announce(next)).await;
-        self.look_ahead.iter_mut().for_each(|ahead| ahead.last_read = took);
+        self.look_ahead.iter_mut().for_each(|ahead| ahead.last_read = Some(took));
         outcome
     }
 

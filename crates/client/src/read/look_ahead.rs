@@ -33,12 +33,12 @@ pub trait Backlog: Send + Sync + 'static {
 pub(crate) struct LookAhead {
     backlog: Box<dyn Backlog>,
     /// How long the last read took that needed a node.
-    pub last_read: Duration,
+    pub last_read: Option<Duration>,
 }
 
 impl LookAhead {
     pub fn new(backlog: impl Backlog) -> Self {
-        Self { backlog: Box::new(backlog), last_read: Duration::ZERO }
+        Self { backlog: Box::new(backlog), last_read: None }
     }
 
     /// For a read that begins: whether its task is behind, and no other of this thread has been since its last.
@@ -61,7 +61,12 @@ impl LookAhead {
         mut read: Pin<&mut F>,
         prefetch: impl Fn(&ReadBatch),
     ) -> (F::Output, Duration) {
-        let (began, mut stall) = (env.now(), READ_STALL.max(STALL_FACTOR * self.last_read));
+        let began = env.now();
+        // After a mass move all tasks begin with a full batch, and wait in a queue.
+        if self.last_read.is_none() && self.backlog.is_behind() {
+            return (read.await, env.now() - began);
+        }
+        let mut stall = READ_STALL.max(STALL_FACTOR * self.last_read.unwrap_or_default());
         loop {
             if let Ok(outcome) = env.timeout(stall, read.as_mut()).await {
                 return (outcome, env.now() - began);

@@ -96,6 +96,16 @@ async fn tasks_that_are_behind_together_prefetch_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_task_that_opens_behind_prefetches_nothing_beside_its_first_batch() {
+    let world = World::new(|_| {});
+    let mut task = world.open().await.unwrap();
+    task.set_backlog(Batches { next: 1.into(), is_behind: true });
+    world.nodes.script(|_, body| if is_read(body) { Cue::ReplyLate(100 * MS) } else { Cue::Serve });
+    task.read(&batch(0)).await.unwrap();
+    assert_eq!(lookups(&world), BATCH_KEYS);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_read_that_stalls_goes_on_while_later_input_is_prefetched_beside_it() {
     let world = World::new(|_| {});
     let mut task = world.open().await.unwrap();
