@@ -78,6 +78,9 @@ A job now gives its task a `Backlog` once. The client asks that for the next rea
 | A callback with each read. | `read_all`, `get` and `read` would each need a second form. |
 | "Alone" for each client, and not each thread. | Two hot tasks on two threads would both wait. |
 
+A third of `hot-task` on tmpfs gave 27,500 and 27,400 payments a second before and after, both at once on four overloaded cores. That shows only that the rule survived the move.
+In the full `rebalance`, all moved tasks stalled on their first batch and prefetched a second, and move p99 was 3.0 and 3.2 s. So a first batch that is full now has no prefetch beside it. That was not timed.
+
 Kafka Streams and Flink need no such rule. They prefetch for all polled records, and the Java client has the same splitting and overflow.
 
 **On 48 machines** with 2,000 tasks and more load than they could take, standbys seemed to get only 2% of the lookups. That was a count of requests over a count of lookups: they got 27% of the requests.

@@ -147,9 +147,53 @@ A read that has its slot grows without waiting, or runs a smaller wave, or repli
 **What a test caught.** Eight cold reads that begin together have small waves, and each then passed for a wave with few misses. A wave's misses are now scaled by what it has deferred.
 
 **One wave at a time was a cliff.** It was the rule once the ledger had nearly run out. In `failover` on 32 cores, every pause of over 60 ms that was left came in a second in which that rule held, and each time only for grants that were not filled.
-Those no longer count as a shortage, and in a real one reads share an eighth of the pool. That is 1.2% of the memory, within the margin.
+Now reads share an eighth of the pool in a shortage. That is 1.2% of the memory, within the margin.
+With the eighth, the kill paused tasks for 83 ms and the freeze for 58, in one run; one pause of 153 had a GET. Grants that are not filled no longer count as a shortage either.
 
 Compactions had two queues by job, one before the other. One is gone.
+
+## On a quiet machine
+
+[One build with switches](alternatives/scheduler-switches.patch), on 32 quiet cores, guided by a stale profile. Up to eight cases ran at once, on cores of their own. **Each is one run.** No answer was wrong.
+
+`overload-with-standbys` with a retention of 25 s, on tmpfs, for 20 s. A bare echo had a p99 of 3.5 to 4.3 ms, and 8.6 in the last row.
+
+| | thousand payments a second | over one node's | light reads over 10 ms, % |
+| --- | --- | --- | --- |
+| **as it is;** one node | **53.8;** 75.4 | **71%** | **16;** 12 |
+| reads of up to 256 lookups may be light, charged in full; one node | 54.0; 80.0 | 68% | 12; 14 |
+| the same, charged a quarter | 52.1 | | 24 |
+| the second row, with four slots | 56.3 | | 11 |
+| the second row, and flushes yield | 50.6 | | 15 |
+| the second row, and the backlog never yields | 66.3 | 83% | 93 |
+
+**The two targets pull against each other.** A light read is on time only if its message is answered by itself and at once. The serving threads then wake 2,200 to 2,900 times a second on the one core, against 1,400 with one node.
+Without the yields they wait, take several messages at once, and the rate rises by 23%. We kept the light reads.
+In a trace on the busy machine the serving threads' waits of over 2 ms were for storage and flush threads (52%), each other (20%) and compactions (12%), and hardly for the backlog (2%).
+
+**A wrong guess:** that a light task which is late once stays in the backlog, since each wait makes its next read too large to be light. Letting it out gained nothing that showed, and on the busy machine it lost in three runs of three.
+
+`noisy_job` with 64 connections, on tmpfs. The quiet job's p99 in ms, with large segments queued in the backlog unless a row says otherwise:
+
+| | gets | 4,096 gets a request | scans | writes |
+| --- | --- | --- | --- | --- |
+| segments on the serving threads, as they are | | | | 19.3 |
+| | 2.8 | 22.3 | 3.1 | 12.7 |
+| no delay for a repeated refusal | | | | 14.9 |
+| **flushes yield** | | | | **5.7** |
+| no turns | **2,005** | | | 35.6 |
+| the flood's threads on the node's cores | 20.3 | 63, and 38 with four slots | | |
+
+**A wrong guess:** that parsing segments was most of the wait beside writes. In a trace flushes had 44% of the node's cores, and the serving threads 12%. On the busy machine, with segments on the serving threads, yielding flushes took the p99 from 28 and 48 ms to 10.5.
+So the work of a job yields while it has over half of the memory for unflushed segments, and the node has another job. A job that is alone is not slowed. **That rule itself was not timed,** only the switch, which made every flush yield.
+Queueing segments was left out. It may be worth a third, but two tests of back-pressure rest on a segment being applied in one poll.
+
+**Beside large requests it still misses.** Each is a protobuf message of 4,096 keys, which a serving thread decodes whole before it knows its cost. Our own clients send packed parts of about a hundred.
+
+## A flood that kept segments out
+
+A large partition's segments are refused if its commit would have no room even without callers. That sum took a filled loan off twice, as a promise and as measured, and left out waiting replies.
+So reads of huge rows on the smallest node got 4 to 38 of another job's 80 segments refused, where the test allows 20. Both now count as the callers', and none was refused in eight runs on a busy machine.
 
 ## What it did not replace
 
@@ -157,11 +201,13 @@ None of these was built. The design had flushes and compactions run as slices on
 
 | stays | why |
 | --- | --- |
-| `rpc/turns` | It shares the reading and parsing of requests among jobs, which comes before any queue by task. It uses the same order. |
-| `node/read/miss_limiter` | Its pool for running lookups now has the classes. Its two pools for misses could be one queue, with few misses as the light class. But a wave that needs most of that pool would then starve, and `cold-cache` must be run first. |
+| `rpc/turns` | It shares the reading and parsing of requests among jobs, which comes before any queue by task. It uses the same order. [Without it](#on-a-quiet-machine), a flood of gets takes another job's p99 from 2.8 ms to 2 s. |
+| `node/read/miss_limiter` | Only its pools for misses are left. A miss holds its memory for a GET, a hundred times as long as a disk read, so in the one pool cold tasks would keep out warm ones. When cold reads got into the pool for few misses, a read with one miss took over two GETs' time. |
 | `tree/resources/read_memory` | A read [cannot know the size of its rows](read-memory.md) until it meets them, so it cannot reserve them beforehand. |
-| write stalls | They bound what flushes rewrite at the cap. With due compactions they are seldom reached. |
-| `tree/resources/compaction_pacer` | Classes rank work for a core. A [wave](waves.md) on idle cores would still fill the disk and the link, and operators set their limit there. |
+| `rpc/quota` | It counts every kind of waiting request and reply by token, before the node sees one. The scheduler sees only reads, by job. It was not measured by itself. |
+| write stalls | They bound what flushes rewrite at the cap. With due compactions they are seldom reached. They were not measured by themselves. |
+| the delay of a repeated refusal | Without it, another job's p99 beside writes was 34 ms against 14 on the busy machine, and 15 against 13 on the quiet one. |
+| `tree/resources/compaction_pacer` | Classes rank work for a core. A [wave](waves.md) of 3 to 5 times the mean on idle cores would still fill the disk and the link, and operators set their limit there. |
 | `tree/warm/fill_budget` | Its window measures the link, which no class does. Its lanes could be classes of one queue whose capacity varies. |
 
 Flushes keep their own threads, since a sort and the building of a filter are not sliced, and would hold up light reads.
@@ -170,5 +216,5 @@ Flushes keep their own threads, since a sort and the building of a filter are no
 
 - A wave of the backlog waits for as long as light reads hold three quarters of the lookups' memory.
 - A read's cost ignores the size of its values. Loans bound the memory of large ones, but a get of a megabyte counts as light.
-- Segments are parsed on the serving threads, whatever their size. That is probably the rest of the wait beside a flood of writes.
+- Segments are parsed on the serving threads, whatever their size.
 - A heavy task's batch keeps its worker's one thread for 3 to 6 ms, which no node can mend.

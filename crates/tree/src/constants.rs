@@ -307,6 +307,8 @@ pub const MAX_EXPIRING_RUNS: usize = 4;
 pub const LONG_COMPACTION_BYTES: f64 = 256e6;
 /// Those come to at most this share of its input.
 pub const MAX_LEFT_OUT_SHARE: f64 = 1.0 / 16.0;
+/// A job floods a node with writes if it has more than this part of the memory for unflushed segments.
+pub const FLOOD_UNFLUSHED_PART: u64 = 2;
 /// A write stall, for a tree at its cap of runs, starts at this rate.
 pub const STALL_FIRST_BYTES_PER_S: f64 = 512e6;
 /// The rate halves for each this much in the youngest run, which every flush then rewrites.

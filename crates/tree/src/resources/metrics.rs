@@ -148,6 +148,11 @@ impl JobCounters {
         jobs.entry(job.clone()).or_default().clone()
     }
 
+    /// Whether more than one job has a tree here.
+    pub fn has_several_jobs(&self) -> bool {
+        self.0.lock().0.values().filter(|it| Arc::strong_count(it) > 1).nth(1).is_some()
+    }
+
     pub fn cpu_account(&self, job: &str) -> Option<CpuAccount> {
         Some(self.0.lock().0.get(job)?.cpu().clone())
     }
