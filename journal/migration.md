@@ -56,3 +56,19 @@ While only the placement is lost, a primary reads its own slots without it, and 
 
 ## What was measured
 
+All on one machine, on four cores, while others kept its load at 100 to 200. The old nodes and clients were 30b3ca48's release build, the new nodes a debug build.
+
+| what | result | runs |
+| --- | --- | --- |
+| 1,800 partitions on 3 nodes, storage at 20 to 200 ms: from the old nodes' stop until each partition has a primary that has claimed it (target: reads within 20 s) | 16, 14, 16 and 15 s | 4 |
+| The same, until `tidemark stores` lists them all | 20 to 22 s | 4 |
+| `scripts/upgrade`: the Rust client, kills in the migration, an old node that wakes, then a lost placement | 918,743 and 422,461 operations, no violation | 1, after the run that found the loss above |
+| `scripts/upgrade-jobs`, Flink | 36 partitions, 43,104 cards exact | 1 |
+| `scripts/upgrade-jobs`, Streams | 24 partitions, no violation | 1 |
+| The simulation, seeds from 8,000,000,000,000 | 40 seeds pass; each of the three mutants fails within 8 | 2 of the seeds, 1 of the mutants |
+
+The first row is `CALM=1 TASKS=300 LATENCY=20ms..200ms scripts/upgrade OLD_BINARY`. It polls `status` once a second, and times no single read.
+About 7 s go to probes and to waiting out the old leases, 2.5 s to the founding, and 5 s to the migration and the claims.
+Three of its runs were ended after the timing. In the fourth the first job finished, with 4,909,173 operations and no violation.
+
+Not run: the Helm chart's steps on Kubernetes, an old node that wakes under the Flink or Streams job, and real nodes that write format 1 or 2 (fixtures and the simulation stand in for them).
