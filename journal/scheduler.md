@@ -4,9 +4,9 @@
 One pure function, `limits/order`, ranks the waiters there, at the disk and for the memory of lookups. No thread has a low priority: work that can wait offers its core to others, until it falls due.
 
 **It is not the one queue that was designed.** It replaced the read window, the placing of large reads and the threads' niceness, and later [the pools of running lookups and of results](#one-pool-for-running-reads). [Other limiters stay](#what-it-did-not-replace).
-**Light tasks miss their target of 1%, and the rate under overload has fallen, by about a fifth.**
+**Light tasks miss their target of 1%, and the rate under overload has fallen, by about a fifth:** [the two pull against each other](#on-a-quiet-machine).
 
-All runs here had five cores of a 32-core machine whose other cores were busy, and release builds without LTO. The same build's capacity moved by up to a third within minutes.
+Unless a section says otherwise, runs here had five cores of a 32-core machine whose other cores were busy, and release builds without LTO. The same build's capacity moved by up to a third within minutes.
 Each figure is one run. "Before" is `3931d6fc`. No answer was wrong in any.
 
 ## The problem
@@ -187,6 +187,7 @@ In a trace on the busy machine the serving threads' waits of over 2 ms were for 
 **A wrong guess:** that parsing segments was most of the wait beside writes. In a trace flushes had 44% of the node's cores, and the serving threads 12%. On the busy machine, with segments on the serving threads, yielding flushes took the p99 from 28 and 48 ms to 10.5.
 So the work of a job yields while it has over half of the memory for unflushed segments, and the node has another job. A job that is alone is not slowed. **That rule itself was not timed,** only the switch, which made every flush yield.
 Queueing segments was left out. It may be worth a third, but two tests of back-pressure rest on a segment being applied in one poll.
+And a `cold-cache` run of that build stalled in its final check, with segments not applied for 180 s. The cause is not known. A scan that waits for a loan keeps its slot for a second, so they may have queued behind scans.
 
 **Beside large requests it still misses.** Each is a protobuf message of 4,096 keys, which a serving thread decodes whole before it knows its cost. Our own clients send packed parts of about a hundred.
 
