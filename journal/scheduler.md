@@ -152,6 +152,16 @@ With the eighth, the kill paused tasks for 83 ms and the freeze for 58, in one r
 
 Compactions had two queues by job, one before the other. One is gone.
 
+**It saves no CPU.** Both builds ran at once on four busy cores, once each. The later one also has [the client's own prefetches](hot-task.md#the-client-prefetches-by-itself).
+
+| | before | after |
+| --- | --- | --- |
+| `peak --scale 0.012` on a disk, payments a core-second | 10,717 | 10,771 |
+| a third of `hot-task` on a disk, payments a second | 25,700 | 24,900 |
+| its lookups received over asked; the same on tmpfs | 0.98; 1.01 | **1.02; 1.04** |
+
+The extra lookups are not explained. Replies that stop short would do that, and so would a prefetch beside a stalled read that names the same keys.
+
 ## On a quiet machine
 
 [One build with switches](alternatives/scheduler-switches.patch), on 32 quiet cores, guided by a stale profile. Up to eight cases ran at once, on cores of their own. **Each is one run.** No answer was wrong.
