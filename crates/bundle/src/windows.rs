@@ -62,7 +62,7 @@ impl Windows {
 
     pub fn has(&self, path: &str, offset: u64) -> bool {
         self.expire();
-        let start = offset - offset % WINDOW_BYTES;
+        let start = offset - offset % self.memory.scaled(WINDOW_BYTES);
         self.kept.lock().iter().any(|it| it.start == start && it.path == path)
     }
 
