@@ -12,7 +12,7 @@ import dev.tidemark.flink.config.TidemarkOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.apache.flink.api.common.state.ValueStateDescriptor;
+import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.typeutils.base.StringSerializer;
 import org.apache.flink.configuration.HighAvailabilityOptions;
 import org.apache.flink.configuration.IllegalConfigurationException;
@@ -111,15 +111,15 @@ class SettingsTest {
   }
 
   @Test
-  void aKeyThatIsTooLongFailsWithItsStatesName() throws Exception {
+  void aListsKeyThatIsTooLongFailsWithItsStatesName() throws Exception {
     var subtask = job.sync();
     subtask.setCurrentKey(1);
     var state =
         subtask.getPartitionedState(
             "x".repeat(17 << 10),
             StringSerializer.INSTANCE,
-            new ValueStateDescriptor<>("photo", byte[].class));
-    assertFails("could not write the state photo: a key of", () -> state.update(new byte[1]));
-    assertNull(state.value());
+            new ListStateDescriptor<>("photo", byte[].class));
+    assertFails("could not write the state photo: a key of", () -> state.add(new byte[1]));
+    assertNull(state.get());
   }
 }
