@@ -1,7 +1,8 @@
 # Can a cache be the same bytes in memory and in the bucket?
 
 **The decision.** It can. Images are the only row cache, and a takeover takes one GET for each partition. [The tree's page](../crates/tree/README.md#images) has the rules.
-That meets the targets for a takeover where memory has room. Where it is within a few MB of the need, reads still collapse.
+That meets the targets for a takeover where memory has room. Where it is within a few MB of the need, reads still collapsed.
+**Later** [turns](image-turns.md) traced that, and replaced the wait for room.
 
 **The problem.** A successor without a disk fetched each partition's hot set, then the runs and filters that came after it, and applied those. That took 1.3 s after a kill, where the limit is 0.3.
 Where the rows did not all fit, reloads evicted each other for as long as the fault lasted. And the scenarios' own cold start took 15 s.
@@ -137,9 +138,10 @@ Each was caught within 140 seeds, in one build that had a switch for each. A sev
 
 ## What is left, in order
 
-1. Make `cold-cache` degrade by whole images: evict any tree that has a recent one, before any other loses a protected row, and give a tree that has an image no prefill.
-2. Run both scenarios at full scale. The bucket took 2.4 GB here, the log 0.14 and the processes 0.85, so by proportion that needs 57 GB, and the bucket can stay in memory. It may need more than 32 cores.
-3. Count no miss while the table is behind its version, and see whether warm tasks still earn prefills.
-4. Upload an image beside its run, and only the pages that have changed, or compress them.
-5. Let `cold-cache`'s two survivors merge less: their memory leaves no room for young runs.
-6. Nodes with disks, once bundles are the default.
+[Turns](image-turns.md) have the later measurements.
+
+1. Find why nodes apply less than the job writes at `--scale 0.5`, so that the final check does not end.
+2. Find the 150 MB that such a node holds beside its trees. A sixth of that would make two survivors' rows fit.
+3. Run both scenarios at full scale, on more than 32 cores.
+4. Upload an image beside its run, and less often.
+5. Nodes with disks.
