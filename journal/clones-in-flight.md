@@ -25,7 +25,7 @@ Only the last was built, so no other has a number.
 | Cut readers first, and writers after them | Nothing pauses. This was the first plan. | A foreign-key join is a cycle: responses come back to the subtopology that sent the subscriptions. It has no such order. |
 | Choose among many snapshots of each task | Nothing pauses. | A consistent set need not exist: the domino effect. |
 | Pause only the internal inputs, for two rounds. This was the second plan | Tasks without such inputs go on. | Each thread must answer twice, with its generation, its producer's id and epochs, and its last acknowledged offsets. The cut is only as right as those answers. And a task with one paused input waits with its others, so most of a real job stands still anyway. |
-| **Pause every thread, and look at Kafka before and after** | No thread answers anything. A bug in the pause, a lost instance or an old client can cost a retry, and never a wrong cut. A stopped or idle job takes the same path. | All output stops for about two seconds. |
+| **Pause every thread, and look at Kafka before and after** | No thread answers anything. A bug in the pause, a lost instance or an old client can cost a retry, and never a wrong cut. A stopped or idle job takes the same path. | All output stops: for 2 s with 48 partitions, and 7 s with 480. |
 
 ## Why the check is enough
 
@@ -51,7 +51,8 @@ Streams purges a repartition topic up to its committed offset. The job goes on b
 
 A clone's `origin` gets the records too. Its offsets there are 0, so a clone of it would otherwise have lost them silently.
 
-**Every clone waited 100 ms for each producer's close,** twice a partition, on the thread that runs all partitions. That was 10 of the 15.7 s that the first clone of the pipeline's 48 partitions took. Closes now run beside the work.
+**Every clone waited 100 ms for each producer's close,** twice a partition, on the thread that runs all partitions. By that count it was 10 of the 15.7 s that the first clone of the pipeline's 48 partitions took. Closes now run beside the work.
+The gain is not shown: later runs took 7.9, 12.8 and 27.8 s, at other loads. A repeat of a finished clone takes about 30 s, and we have not looked into why.
 
 ## What stays refused
 

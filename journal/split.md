@@ -59,3 +59,30 @@ The job on RocksDB joined the two, and ours did not. Its store hides expired ses
 A left join seemed to have lost its unjoined records in a split. It had them all. After a restart Streams' first scan leaves its "earliest time" at the latest row's, so it emits nothing until that one is due. It does the same on RocksDB.
 
 ## Checked and measured
+
+`scripts/kafka-example grow` clones the running pipeline, splits the clone, and compares the three jobs' output with that of one job on RocksDB. It has late and stale payments, open windows and sessions, timers, and a foreign-key join.
+Each column is one run with `--kills 0`, of a debug build. All processes shared four cores of a machine at a load of 70 to 200, so only large differences mean anything.
+
+| | small | ten times the cards and the backlog | ten times the partitions |
+| --- | --- | --- | --- |
+| options | `--cards 10000 --backlog 15000 --rate 200` | `--cards 100000 --backlog 170000 --spacing-ms 2 --rate 200` | `--partitions 40 --cards 10000 --backlog 10000 --rate 30` |
+| partitions of all stores | 48 | 48 | 480 |
+| the snapshot's pause, s | 2.7 | 2.0 | 7.0 |
+| `clone`: MiB of files, s | 23, 15.3 | 263, 19.3 | 18, 33.2 |
+| `split` until it follows: MiB of rows, s | 44, 27.5 | 290, 32.0 | 26, 69.1 |
+| from the input's stop until it is ready, s | 14.7 | 13.8 | 31.4 |
+| and until all new tasks have committed, s | 31.6 | 29.7 | **92.2** |
+| values that equalled RocksDB's | all 157,904 | all 833,428 | not known |
+
+The last run gave no verdict. Its final `verify` of 960 partitions had printed nothing after five minutes, which is as long as the trial waits. Our guess is its lookups of each kind of store, one after another.
+
+The stop does not grow with the rows. It misses the minute at 40 tasks, where one new instance took 61 s to start 240 tasks and commit 1,000 payments in them. The command's part there is 31 s, with the old job's stop.
+Nearly all of the small runs' time is fixed: topics, marks, fences and opens. The large copy read 235 MiB in its first 10 s, those included. At that rate 20 TB would take ten days on one machine, so it needs shares and a longer `delete.retention.ms`. No quiet machine was timed.
+
+**The trial finds wrong builds.** One build had three faults, and each showed in its own kind of output.
+
+| fault | keys that differed |
+| --- | --- |
+| The clone leaves out the records in flight | 8 approvals |
+| The split leaves out the offsets' metadata, with stream time | 324 scores, 200 hops, 100 sessions and 32 reviews, after stale payments were taken |
+| Subscriptions keep their old partition | 54 risks, of which the first fault may have some |
