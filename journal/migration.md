@@ -39,7 +39,7 @@ It gives up one thing. Below format 3, a late write that has landed on a copied 
 | --- | --- | --- |
 | **The first run of `scripts/upgrade` lost everything since the upgrade,** once the placement was deleted. | The switch between the two ways was still there, and took a bucket with manifests for one without bundles. Nodes then served the frozen manifests. The directed tests lost no placement after a migration. | The switch is deleted. That build was never on main. |
 | Counters would have overflowed after 32 restarts of all nodes. | After a lost manifest they restarted at the placement's version times 2³⁸, and each founding adds 2²⁰ to that. This was found by reading. | They restart at 2⁶² plus the version times 2²⁴. |
-| An old node on a lost placement could keep new ones from founding a cluster. | It takes a lease, may rank first, and never founds one. This was found by reading. | It does not count in the election. |
+| An old node on a lost placement could keep new ones from founding a cluster. | It takes a lease, may rank first, and never founds one. This was found by reading. | It does not count in the election. That is only half a cure: see [the open bug](#open-an-old-node-on-a-lost-placement). |
 | New partitions first counted epochs from 1,000,000. | The Streams client makes producers' epochs of the low 16 bits. | 2²⁰. |
 
 ## Floors at a founding
@@ -60,8 +60,8 @@ All on one machine, on four cores, while others kept its load at 100 to 200. The
 
 | what | result | runs |
 | --- | --- | --- |
-| 1,800 partitions on 3 nodes, storage at 20 to 200 ms: from the old nodes' stop until each partition has a primary that has claimed it (target: reads within 20 s) | 16, 14, 16 and 15 s | 4 |
-| The same, until `tidemark stores` lists them all | 20 to 22 s | 4 |
+| 1,800 partitions on 3 nodes, storage at 20 to 200 ms: from the old nodes' stop until each partition has a primary that has claimed it (target: reads within 20 s) | 16, 14, 16, 15 and 14 s | 5 |
+| The same, until `tidemark stores` lists them all | 20 to 22 s | 5 |
 | `scripts/upgrade`: the Rust client, kills in the migration, an old node that wakes, then a lost placement | 918,743 and 422,461 operations, no violation | 1, after the run that found the loss above |
 | `scripts/upgrade-jobs`, Flink | 36 partitions, 43,104 cards exact | 1 |
 | `scripts/upgrade-jobs`, Streams | 24 partitions, no violation | 1 |
@@ -69,6 +69,16 @@ All on one machine, on four cores, while others kept its load at 100 to 200. The
 
 The first row is `CALM=1 TASKS=300 LATENCY=20ms..200ms scripts/upgrade OLD_BINARY`. It polls `status` once a second, and times no single read.
 About 7 s go to probes and to waiting out the old leases, 2.5 s to the founding, and 5 s to the migration and the claims.
-Three of its runs were ended after the timing. In the fourth the first job finished, with 4,909,173 operations and no violation.
+Three of its runs were ended after the timing. In the fourth, one job passed, and the other reported `NeverDropped`: a partition was durable to 432 of 439 after 120 s.
+The script had not waited for that job, and had killed and wiped all nodes within those 120 s. Now it waits. In the fifth run, on the same seed, both jobs passed (4,836,221 and 4,915,476 operations).
+No run of this size has passed the script's last stage: the fourth reached my time limit there, and the fifth met the bug below.
 
 Not run: the Helm chart's steps on Kubernetes, an old node that wakes under the Flink or Streams job, and real nodes that write format 1 or 2 (fixtures and the simulation stand in for them).
+
+## Open: an old node on a lost placement
+
+In that fifth run, all nodes were killed, the placement was deleted, and an old node started with three new ones. The first new node was not ready after 120 s, and none logged why.
+On the same bucket without the old node, one was ready after 18 s, and `stores` listed all 1,800 partitions. Their rows were not verified. Two other runs got past this point.
+
+The cause, by reading: `Planner::recover` resets the placement only once every live lease names the planner as its founder. An old node whose random id ranks first names itself, and never founds.
+The likely cure is to let `recover` pass over a lease that fails `may_plan`. It was found after the freeze, and has no test yet. Until then, `scripts/upgrade` fails there now and then.
