@@ -276,7 +276,9 @@ impl CloneOffsets {
         };
         producer.send_in_flight(in_flight, lacking).await?;
         producer.send_offsets(clone.as_str(), list).await?;
-        Ok(producer.commit().await?)
+        producer.commit().await?;
+        // Without the offsets, the next check would take these records for a job's.
+        Ok(log.until_offsets_show(clone.as_str()).await?)
     }
 
     /// The job's repartition topics.
