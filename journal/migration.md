@@ -81,4 +81,4 @@ In that fifth run, all nodes were killed, the placement was deleted, and an old 
 On the same bucket without the old node, one was ready after 18 s, and `stores` listed all 1,800 partitions. Their rows were not verified. Two other runs got past this point.
 
 The cause, by reading: `Planner::recover` resets the placement only once every live lease names the planner as its founder. An old node whose random id ranks first names itself, and never founds.
-The likely cure is to let `recover` pass over a lease that fails `may_plan`. It was found after the freeze, and has no test yet. Until then, `scripts/upgrade` fails there now and then.
+`recover` now passes over such a lease. A test with a simulated old node had no primary after 60 s without that, and has all with it. The run on real processes was not repeated.

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tidemark_env::Instant;
+use tidemark_protocol::Format;
 use tidemark_storage::{Object, Swap, Tag};
 
 use crate::cluster_state::Shared;
@@ -177,8 +178,10 @@ impl<'a> Planner<'a> {
         let leases: Vec<_> = leases.collect::<Option<_>>()?;
         let is_ahead = |lease: &Lease| lease.acted_on > present.version;
         // One that names this planner as the founder was written since, by a node that has no slot.
+        // A node of an earlier release gets none, whomever it names.
         let waits = |id, lease: &Lease| {
-            present.index_of(id).is_none() && (id == me || lease.founder == Some(me))
+            let is_old = lease.newest_format() < Format::NEWEST;
+            present.index_of(id).is_none() && (id == me || lease.founder == Some(me) || is_old)
         };
         let has_no_slot =
             |&(id, lease): &(_, &Lease)| lease.revoked || (waits(id, lease) && !is_ahead(lease));
