@@ -9,7 +9,7 @@ A tester who wrote none of the product judged the tests that had changed, read t
 
 | find | how it was found | outcome |
 | --- | --- | --- |
-| **A split processed input twice.** A subtopology without stores survives the growth of its input, if its repartition topic has a named number of partitions. It read the new partitions, and the new job read them again. An input with twice that topic's partitions, whose upper half was empty at the snapshot, was also taken for one that had grown. | By reading. In both cases 12 of 40 keys then counted 4 for 3 records. | Mended by 8017cda7. Both cases pass. |
+| **A split processed input twice.** A subtopology without stores survives the growth of its input, if its repartition topic has a named number of partitions. It read the new partitions, and the new job read them again. An input with twice that topic's partitions, whose upper half was empty at the snapshot, was also taken for one that had grown. | By reading. In both cases 12 of 40 keys then counted 4 for 3 records. | Mended by 8017cda7. Both cases pass, also after the code freeze. |
 | **A node whose bundles failed kept its tasks for good,** if its peers' files were all pieces. No task of its could flush or be opened. | By giving promises-4 of c591417b its trigger in the new format. Chaos had missed it, since one of its nodes has no pieces. | Mended by 2001d899. The flush now ends after 13 s. |
 | **A confirmed commit goes back without an error,** if its node dies at once and both copies of that bundle are deleted before a lease has reported it. | By reading. An external reader of a store without a log had 200 rows, and then 100. | A known issue, with `nor_for_one_that_no_lease_has_reported`. |
 | **A head that is corrupt in both copies stops the whole cluster** after a restart of all nodes, where the manual said that it stops one node's slots. | By reading. None of 12 partitions answered until `give-up-bundle`, and then all 8 of the other nodes did. | The manual says so. |
@@ -58,7 +58,7 @@ All were judged by reading.
 | 78a1dc2b: a short range's waves | accepted, stricter | The old numbers hold for files without counts, and counted files have a test of their own. |
 | b1386f85: an image no longer waits for room | accepted | That mechanism is gone. The new test checks every row, the memory, and that no miss takes a GET. |
 | c76309da: `readsLeaveAPrimary…` waits for the standby | accepted | The floor does not wait for a standby while the owner hurries, and the test still wants a round with no read at the primary. |
-| 7db46953: two tests provoke their refusal with a list | accepted | Only lists still refuse a key. |
+| 7db46953, 00d922a1: three tests provoke their refusal with a list | accepted | Only lists still refuse a key. |
 | 3c9a418d: the pipeline's late payments lie before all sessions | accepted, at a price | RocksDB's own answer depended on its record cache. No test now has a late payment next to an expired session. |
 | Between 30b3ca48 and f74f0e35: chaos's `recorded_session`; the simulation's actors, bucket and model | accepted | They gain families and bundles. A plain store has the same calls and checks. |
 | The same for Flink's `RocksDbComparisonTest` and `ComparisonTest` | accepted, stricter | There are 19 pipelines for 14, and less memory from half way. The TTL stays the same only on a Flink that cannot change it. |
@@ -78,8 +78,19 @@ Its new faults damage one copy of most bundles, seals, leases and the placement.
 | families, no disk, and 909 images loaded | bbc33685 | 3 | 8,268 | 289,701 | 5,302 | none |
 | families, in three zones | 2001d899 or just after | 6 | 6,831 | 253,823 | 5,249 | none |
 | a node that half works for 45 s, in which no task may get an error | 243ee0d7 | 3 | 5,922 | 178,200 | 16,291 | none |
+| **After the code freeze:** migration; a frozen old node; families, the old Java client, damaged copies and a lost placement | 00d922a1 | 5 | 5,687 | 192,539 | 7,028 | none |
+| migration in two buckets, with tasks that fall idle, and held requests | 00d922a1 | 4 | 9,415 | 403,455 | 5,070 | none |
+| two buckets, families and the Java client; damaged copies, seals, a lease and the format's marker | 00d922a1 | 4 | 6,542 | 232,559 | 7,162 | none |
+| families, no disk, and 1,043 images loaded | 00d922a1 | 3 | 10,800 | 376,224 | 7,128 | none |
+| disks that hold a part of the files | 00d922a1 | 3 | 4,484 | 170,003 | 5,410 | none |
+| named snapshots, backups and restores during faults | 00d922a1 | 3 | 3,910 | 97,783 | 5,476 | none |
+| rolling restarts, in which no request may fail | 00d922a1 | 3 | 10,719 | 333,565 | 28,647 | none |
+| deaths of one node, in which no task may get an error | 00d922a1 | 3 | 7,341 | 280,815 | 14,419 | none |
+| **After the last two fixes:** migration; a frozen old node; families, damaged copies and a lost placement | cfb78abf | 4 | 5,813 | 224,981 | 6,117 | none |
+| families; three older placements, and `cluster/` deleted twice | cfb78abf | 4 | 2,846 | 128,570 | 4,275 | none |
 
-Each had 35 to 70 s of faults, besides its migration. The counts leave out the family's program and the Java client. Builds before 243ee0d7 were copied from their authors' folders, some just before a rebase.
+The recorder can fail: it caught each of 15 faults that were planted in a record. After the freeze, the family's tasks also used `Task::set_backlog`.
+Each run had 30 to 70 s of faults, besides its migration. The counts leave out the family's program and the Java client. Builds before 243ee0d7 were copied from their authors' folders, some just before a rebase.
 
 ## Used as a user would
 
@@ -89,6 +100,7 @@ A job on RocksDB that never stops gets the same input. Final results must come e
 | what | how it was used | result |
 | --- | --- | --- |
 | A bucket of 30b3ca48, in one bucket and in two | Trimmed logs, snapshots, a store without a log, a dropped job, and ten kinds of damage to manifests, spares and fences. Read with both releases' clients after the upgrade, after `cluster/` was deleted, and after the old folders were. | All rows and snapshots are there, drops stay, and lost manifests stay errors. Without the flag no byte changes. An old node does not join. |
+| | Two old nodes run while new ones start on a lost placement, five times, on cfb78abf | The new ones were ready within 11 s, with all rows. |
 | Its backups | Restored on an empty new cluster, with a log and without | All rows are there. |
 | Its command, on new nodes | `backup`, `verify`, `rebuild`, `restore` and four more | Each works or refuses. **Its `backup` refuses,** and calls the image corrupt, so upgrade a scheduled one with the nodes. |
 | Streams through the migration | The old jar runs while the new nodes start and are killed. Then it is killed, and the new jar goes on. | The output is RocksDB's. |
@@ -96,21 +108,21 @@ A job on RocksDB that never stops gets the same input. Final results must come e
 | `split` | From 2 partitions to 4 under load. The command was killed ten times and paused beside a second one, and a node was killed. | 15 outputs are RocksDB's. RocksDB lost windows of the two that emit on close, when stream time leapt, as the guide says that it does. Later runs hold those against its `suppress()`. |
 | | From 2 to 4 and then to 8, begun with `--share` in three commands, with 23 kills | All 17 outputs are RocksDB's. Commands that ran beside each other stopped with exit code 4, and went on when run again. |
 | | A table whose changelog is its source topic | It is refused. |
-| A clone with records in flight | Of the second of three snapshots under load, from its backup, and killed three times | 16 outputs are RocksDB's. One of 200 rows of the inner join on a foreign key stayed that should have gone. |
+| A clone with records in flight | Of the second of three snapshots under load, from its backup, and killed three times | In each of two runs, 16 outputs are RocksDB's, and one row of the inner join on a foreign key stayed that should have gone. That is a race in Kafka: see below. |
 | The scrub | Eight twins are damaged, `verify` runs, and then their first copies go with all nodes | All rows are there. |
 | `give-up-bundle` | A head is missing or corrupt in both copies, with one node down or all. So is an earlier bundle. | No reader got fewer rows. It lists just the partitions that are lost. `rebuild` mends those whose log is whole, and refuses the others. |
 
-The row of that join seems to be Kafka's own race, but that was not shown on RocksDB. Its key changed eight times in the clone's backlog, and ended with the foreign key that it had at the snapshot, whose row had been deleted meanwhile.
-If a record cache merges those changes, an inner join sends nothing, and drops the answer to the delete as stale. The left join on the same tables was right.
-A first try counted the old job's output after the snapshot as the clone's. One of its five rows fits the same kind of race, and the others were not traced.
+That row is Kafka's own race. A job on RocksDB alone, which was stopped and given the same input as a backlog, kept the very same row, and one more. By reading, the answer to a delete is dropped as stale if its key has changed again,
+and an inner join then sends nothing for a foreign key that is absent. The second run's row, on cfb78abf, has such a history too, though RocksDB did not repeat it. The left join on the same tables was always right.
+A first try counted the old job's output after the snapshot as the clone's, and so says nothing.
 
 ## The scripts of earlier bugs
 
-27 of the 110 were run, on f0fff064 or bbc33685. Seven that damage files had nodes without pieces. Three got their triggers in bundles: promises-2, promises-4 and operate-2.
+29 of the 110 were run, on f0fff064, bbc33685 or 00d922a1. Seven that damage files had nodes without pieces. Three got their triggers in bundles: promises-2, promises-4 and operate-2.
 
 | outcome | scripts |
 | --- | --- |
-| 23 pass | core-1 to -5, -7 and -8; promises-2; operate-2, -3, -10, -12 and -16; backup-5, -6, -7, -14 and -17; cluster-1, -4, -5, -7 and -8 |
+| 25 pass | core-1 to -5, -7 and -8; promises-2; operate-2, -3, -10, -12 and -16; backup-5, -6, -7, -14 and -17; cluster-1, -4 to -8, and -10 |
 | 1 failed, and passes since its fix | promises-4 |
 | 3 could not tell | promises-1 and core-6 need 1,024 snapshots in a row, and cluster-11 missed its race. |
 
@@ -122,4 +134,4 @@ A first try counted the old job's output after the snapshot as the clone's. One 
 - The State Processor API, and Flink 1.20.
 - A split with late records beyond their grace, or to more than 8 partitions. The rules `both` and `one`.
 - The scrub's daily read and its listing, and that a dropped store's bytes leave within 65 minutes.
-- The other 83 scripts of earlier bugs, with all those of Flink and of Streams' stores. The mutants. The recorder's additions and the new scripts are not in this repository.
+- The other 81 scripts of earlier bugs, with all those of Flink and of Streams' stores. The mutants. The recorder's additions and the new scripts are not in this repository.

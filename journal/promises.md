@@ -4,7 +4,7 @@ Everything that the brief and the documents promise, one line each. [guarantees.
 that guard them. Numbers are stable: a new promise goes at the end, and none leaves. A limit is removed once its bug is fixed. A limit
 does not make a promise of the brief hold.
 
-After [the latest check](check-of-the-migration.md), 259 of the 293 have held: 47 on `f0fff064`, and the others on the earlier commit that their line names.
+After [the latest check](check-of-the-migration.md), 259 of the 293 have held: 48 on `00d922a1`, and the others on the earlier commit that their line names.
 That check renewed only the lines that its runs reached. The others, and their words, are from before format 4, so a broken one may since have been mended.
 24 are broken: P9, P23, P43, P47, P65, P78, P83, P88, P103, P115, P120, P121, P122, P126, P130, P133, P134, P145, P155, P164, P189, P247, P254, P255.
 5 were not checked: P11, P13, P269, P283, P290. 5 are retired, since their subjects have gone: P91, P172, P197, P198, P200.
@@ -42,33 +42,33 @@ A disk cache may come back old, corrupt or full. Wall clocks may say anything. N
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P1 | An update is saved once its changelog transaction commits. It is never lost, even if every node crashes and loses its disk. A Streams job has transactions with `exactly_once_v2`. | brief; guarantees: 1 | After an error from `commit` it may or may not be in the log. | held | histories | `f0fff064` |
-| P2 | The store always holds an exact prefix of the committed records, up to an offset that it reports: no gap. | brief; guarantees: 2 | The prefix may end inside a committed transaction while an owner replays. | held | histories | `f0fff064` |
-| P3 | The store never holds an aborted record, and no read ever shows one to anybody but its own open transaction. | brief; guarantees: 2 | | held | histories | `f0fff064` |
-| P4 | A segment that does not start at the reported offset is refused, and changes nothing. | brief; protocol: rule 4 | | held | histories | `f0fff064` |
-| P5 | A task reads its own writes, committed or not, on top of all that was committed before its open. | brief; guarantees: 3 | | held | histories | `f0fff064` |
-| P6 | A reader that names an offset sees state at least that fresh, or it waits. | brief; guarantees: 3 | One that names none may see state go back to the durable offset. | held | histories | `f0fff064` |
-| P7 | A flush (segment) from a superseded owner is rejected, never applied. | brief; guarantees: 4 | Between the log's fence and the new open, committed records of the old owner may still be taken. No monotonic clock runs a sixth faster than another. | held | histories | `f0fff064` |
+| P1 | An update is saved once its changelog transaction commits. It is never lost, even if every node crashes and loses its disk. A Streams job has transactions with `exactly_once_v2`. | brief; guarantees: 1 | After an error from `commit` it may or may not be in the log. | held | histories | `00d922a1` |
+| P2 | The store always holds an exact prefix of the committed records, up to an offset that it reports: no gap. | brief; guarantees: 2 | The prefix may end inside a committed transaction while an owner replays. | held | histories | `00d922a1` |
+| P3 | The store never holds an aborted record, and no read ever shows one to anybody but its own open transaction. | brief; guarantees: 2 | | held | histories | `00d922a1` |
+| P4 | A segment that does not start at the reported offset is refused, and changes nothing. | brief; protocol: rule 4 | | held | histories | `00d922a1` |
+| P5 | A task reads its own writes, committed or not, on top of all that was committed before its open. | brief; guarantees: 3 | | held | histories | `00d922a1` |
+| P6 | A reader that names an offset sees state at least that fresh, or it waits. | brief; guarantees: 3 | One that names none may see state go back to the durable offset. | held | histories | `00d922a1` |
+| P7 | A flush (segment) from a superseded owner is rejected, never applied. | brief; guarantees: 4 | Between the log's fence and the new open, committed records of the old owner may still be taken. No monotonic clock runs a sixth faster than another. | held | histories | `00d922a1` |
 | P8 | When object storage is slow or down, writes are delayed or pushed back, never silently dropped. | brief; guarantees: 5 | | held | histories, chaos, the audit | `c1b0c904` |
 | P9 | Any task moves to any worker in seconds, whatever its size, with no state copied. The README says "about a second". | brief; README; guarantees: What is measured | guarantees.md calls it measured, not promised. | **broken** | histories, cases, emissions. No run failed, but a Streams task that emits on close still scans its store after each move, while it has windows from an import, a rebuild, a clone or 0.1.0 | `2531ec0b` |
 | P10 | Must not happen: in a rebalance of 600 tasks, a paused old owner wakes 30 s later and flushes a stale segment over the new owner's writes. | brief | | held | histories. One run, with 600 small tasks | `0691778f` |
 | P11 | Must not happen: compaction falls behind at 1.5 million updates a second, reads touch dozens of runs, and latency passes 10 ms. | brief | guarantees: "nodes that were short of CPU before get slow"; README: read p99 of 15 ms or more at the full rate. | not checked | It needs the full rate on machines of its own. The bound on runs held (P76). The latency was missed when [last measured](../docs/performance.md) | |
 | P12 | Must not happen: a node fails over with a cold cache, thousands of tasks miss on every read, and storage gets 50,000 GETs a second. | brief | guarantees: the GETs are bounded, but tasks have waited for minutes after a second fault. | held | cases. Only the budget, on one node. Not at full size | `0691778f` |
 | P13 | It carries 600 tasks on 150 workers, 20 TB, 1.5 million updates a second, with point and range reads on every record. | brief; sizing | Measured on 32 GB only. | not checked | One machine cannot carry it, and it has never run at 20 TB | |
-| P14 | Nodes are stateless: killing, pausing, cutting off, wiping or replacing anything costs time, never a right answer. | brief; guarantees: top; operations: top | | held | histories | `f0fff064` |
+| P14 | Nodes are stateless: killing, pausing, cutting off, wiping or replacing anything costs time, never a right answer. | brief; guarantees: top; operations: top | | held | histories | `00d922a1` |
 
 ## B. Saved and durable
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P15 | The log holds exactly the writes of each confirmed commit, at the offsets confirmed. | guarantees: 1 | | held | histories | `f0fff064` |
-| P16 | An open finds every commit that was confirmed before it, and the last one's input position. | guarantees: 1; api: `Task::position` | | held | histories | `f0fff064` |
-| P17 | A commit whose outcome nobody heard is there whole or not at all, and the next open's position tells which. | guarantees: 1, 2 | | held | histories | `f0fff064` |
-| P18 | A durable offset never falls. | guarantees: 1; proto: `Description` | Unless the store is dropped, or an older manifest is restored. | held | histories | `f0fff064` |
-| P19 | The log may be trimmed up to the durable offset, and nothing is lost. | guarantees: assumptions | It cannot then be rebuilt after a drop or corruption. Before a manifest is copied back by hand, no trim may have begun past its offset. | held | histories | `f0fff064` |
+| P15 | The log holds exactly the writes of each confirmed commit, at the offsets confirmed. | guarantees: 1 | | held | histories | `00d922a1` |
+| P16 | An open finds every commit that was confirmed before it, and the last one's input position. | guarantees: 1; api: `Task::position` | | held | histories | `00d922a1` |
+| P17 | A commit whose outcome nobody heard is there whole or not at all, and the next open's position tells which. | guarantees: 1, 2 | | held | histories | `00d922a1` |
+| P18 | A durable offset never falls. | guarantees: 1; proto: `Description` | Unless the store is dropped, or an older manifest is restored. | held | histories | `00d922a1` |
+| P19 | The log may be trimmed up to the durable offset, and nothing is lost. | guarantees: assumptions | It cannot then be rebuilt after a drop or corruption. Before a manifest is copied back by hand, no trim may have begun past its offset. | held | histories | `00d922a1` |
 | P20 | If the log has lost records that the store lacks, the open stops with `Corrupt`, and never skips. | guarantees: assumptions; protocol: Opening | | held | cases | `04057e78` |
 | P21 | An open is durable before it is answered: it flushes what is applied, and the epoch survives a crash. | protocol: rule 1 | | held | histories, chaos. As far as it shows: no epoch or durable offset fell | `c1b0c904` |
-| P22 | Once `Task::flush` returns, all that is committed is durable, and the next owner replays nothing. | api: `Task::flush` | | held | histories | `f0fff064` |
+| P22 | Once `Task::flush` returns, all that is committed is durable, and the next owner replays nothing. | api: `Task::flush` | | held | histories | `00d922a1` |
 | P23 | With owners idle and asking for nothing, each durable offset reaches the end of its log, also after all nodes were wiped. | guarantees: 5, Recovery 2 and 4 | Once faults stop. | **broken** | histories, chaos, cases. No run failed, but after a rebuild or a restore, an idle owner's last commit can wait for its next open, as in P155 | `2531ec0b` |
 | P24 | A partition is flushed once `--flush-size` is unflushed, or at most `--flush-age` after a write. | configuration: settings; concepts: A write | While storage answers. | held | cases | `e90e5e7e` |
 | P25 | A task goes on until its tail is full, and then its commits block. They go on by themselves when storage is back. | guarantees: 5; operations: TidemarkFullTails | | held | cases | `04057e78` |
@@ -79,40 +79,40 @@ A disk cache may come back old, corrupt or full. Wall clocks may say anything. N
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P28 | Ranges and scans have the right rows, order and length: forward and reverse, with any bounds and limit, within and across prefixes. | guarantees: 3; README: A job in Rust | | held | histories | `f0fff064` |
-| P29 | `read`, `read_batch` and `read_some` give what single reads would. `read_some` answers at least one query, each as of the call that gave it. | api: `Task`, `ReadBatch` | | held | histories | `f0fff064` |
-| P30 | Prefetch changes how fast answers come, never the answers. Later reads see writes made in between. | api: `Task::prefetch` | | held | histories | `f0fff064` |
-| P31 | A prefix, whether declared, escaped or guessed, changes no answer. | api: `Prefix`; guarantees: What else | | held | histories | `f0fff064` |
+| P28 | Ranges and scans have the right rows, order and length: forward and reverse, with any bounds and limit, within and across prefixes. | guarantees: 3; README: A job in Rust | | held | histories | `00d922a1` |
+| P29 | `read`, `read_batch` and `read_some` give what single reads would. `read_some` answers at least one query, each as of the call that gave it. | api: `Task`, `ReadBatch` | | held | histories | `00d922a1` |
+| P30 | Prefetch changes how fast answers come, never the answers. Later reads see writes made in between. | api: `Task::prefetch` | | held | histories | `00d922a1` |
+| P31 | A prefix, whether declared, escaped or guessed, changes no answer. | api: `Prefix`; guarantees: What else | | held | histories | `00d922a1` |
 | P32 | The task's cache (known ranges) and the file bounds change no answer, whatever `cache_bytes` and `tail_bytes` are. | caches: What a task knows; protocol: Writing | | held | histories, cases | `c1b0c904` |
 | P33 | A node's cached rows, hot sets and prefills change no answer. A corrupt, missing or old hot set costs only a cold start. | guarantees: What else; caches: The hot set | | held | histories, chaos. The histories are known to miss a mutant of the hot set | `c1b0c904` |
 | P34 | A cache disk that is old, corrupt, full or gone changes no answer. Its folder may be deleted at any time. | guarantees: What else; configuration: The disk cache | | held | histories, chaos | `c1b0c904` |
-| P35 | A row expires exactly when stream time says, the open transaction's included. Its age counts from the stream time of its writing. | guarantees: 2, 3; protocol: Reading | | held | histories | `f0fff064` |
-| P36 | `abort` discards the open transaction, for every kind of read, and takes back its stream time. | api: `Task::abort`; guarantees: 2 | | held | histories | `f0fff064` |
-| P37 | A superseded owner's read gives its own view or an error, never the new owner's rows. | guarantees: 3 | | held | histories | `f0fff064` |
-| P38 | Each external read equals the log's state at the one offset that it reports, and the log reaches that offset. | guarantees: 2; api: `At` | | held | histories | `f0fff064` |
-| P39 | An external reader's scan is at one offset, however many pages it has. | guarantees: What else | It ends with an error if the view is idle for 60 s, is over 20 s old while writers lack memory, or the primary is lost. | held | histories | `f0fff064` |
+| P35 | A row expires exactly when stream time says, the open transaction's included. Its age counts from the stream time of its writing. | guarantees: 2, 3; protocol: Reading | | held | histories | `00d922a1` |
+| P36 | `abort` discards the open transaction, for every kind of read, and takes back its stream time. | api: `Task::abort`; guarantees: 2 | | held | histories | `00d922a1` |
+| P37 | A superseded owner's read gives its own view or an error, never the new owner's rows. | guarantees: 3 | | held | histories | `00d922a1` |
+| P38 | Each external read equals the log's state at the one offset that it reports, and the log reaches that offset. | guarantees: 2; api: `At` | | held | histories | `00d922a1` |
+| P39 | An external reader's scan is at one offset, however many pages it has. | guarantees: What else | It ends with an error if the view is idle for 60 s, is over 20 s old while writers lack memory, or the primary is lost. | held | histories | `00d922a1` |
 | P40 | A reader that names the log's end gets an answer: markers and aborts are sent as empty segments. | protocol: Writing | While an owner runs. | held | histories | `c1b0c904` |
-| P41 | A store that is made anew answers no external reader until it has reached the end that the log had at the open. | guarantees: 3; protocol: Opening | | held | histories | `f0fff064` |
-| P42 | A segment applies whole or not at all, also one in parts that is larger than memory. One that holds only each key's last record gives the same state. | protocol: rule 4, Writing | | held | histories | `f0fff064` |
+| P41 | A store that is made anew answers no external reader until it has reached the end that the log had at the open. | guarantees: 3; protocol: Opening | | held | histories | `00d922a1` |
+| P42 | A segment applies whole or not at all, also one in parts that is larger than memory. One that holds only each key's last record gives the same state. | protocol: rule 4, Writing | | held | histories | `00d922a1` |
 | P43 | Keys of 16 KiB and values of 8 MiB work, by every kind of read. Larger ones are refused as `Invalid`. | guarantees: What else; protocol: Limits | | **broken** | histories, cases. No run failed, but on a small node that is full of partitions, [a row of 8 MiB can hardly be written](bugs/flood-stops-the-writes-of-large-partitions.md#what-was-left), and slow readers of such rows can keep evicting each other | `a0262364` |
 | P44 | A transaction may be larger than the tail and than a node's memory. | guarantees: What else | A write beyond `max_transaction_bytes` is refused, changes nothing, and the job can still commit. | held | cases | `04057e78` |
 | P45 | A replay of any length, streamed or not, gives the log's state, also if the primary changes on the way. | protocol: Writing | | held | histories, chaos | `c1b0c904` |
 | P46 | A replay into an empty store may use a compacted log, and brings back no deleted row. | guarantees: What else | If log compaction overtakes it, the open fails with `Corrupt`. Not for a store with retention. | held | Kafka chaos, cases | `0691778f` |
 | P47 | The errors `Retry`, `Invalid` and `Denied`, and any refusal, mean that nothing changed. After a failed commit, every later call fails. | api: `Error`, `start_commit`; proto: `Refusal` | An open or a drop whose refusal has `in_doubt` may still take effect. For such a drop the client says `Reopen`. | **broken** | histories, cases. No run failed, but the client says `Retry` for an open that is in doubt, which may have fenced the earlier owner | `e90e5e7e` |
-| P48 | gRPC and frames give the same answers. Listed and packed queries do too. | protocol: Frames, Reading | | held | histories | `f0fff064` |
+| P48 | gRPC and frames give the same answers. Listed and packed queries do too. | protocol: Frames, Reading | | held | histories | `00d922a1` |
 | P49 | A read of any number of keys and ranges is answered: the client splits it, and each reply has at least one result. | protocol: Reading, Limits | 4,096 for an external `multi_get`. | held | cases | `04057e78` |
 
 ## D. Fencing
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P50 | No node accepts a segment that was sent after a newer open, or a drop, was answered, even at the right offset. | guarantees: 4; protocol: rule 3 | | held | histories | `f0fff064` |
-| P51 | Epochs rise in the order in which the log fenced the owners, and never start over, also after a drop. | guarantees: 4; protocol: Opening | | held | histories | `f0fff064` |
-| P52 | A late open of an older owner, and an import after an owner, are refused. The same open again changes nothing. | guarantees: 4; protocol: Opening | | held | histories | `f0fff064` |
-| P53 | A superseded owner cannot commit, and notices that it is fenced. | guarantees: Recovery 1 | An owner with no tail learns of a drop only when it next needs a node. | held | histories | `f0fff064` |
+| P50 | No node accepts a segment that was sent after a newer open, or a drop, was answered, even at the right offset. | guarantees: 4; protocol: rule 3 | | held | histories | `00d922a1` |
+| P51 | Epochs rise in the order in which the log fenced the owners, and never start over, also after a drop. | guarantees: 4; protocol: Opening | | held | histories | `00d922a1` |
+| P52 | A late open of an older owner, and an import after an owner, are refused. The same open again changes nothing. | guarantees: 4; protocol: Opening | | held | histories | `00d922a1` |
+| P53 | A superseded owner cannot commit, and notices that it is fenced. | guarantees: Recovery 1 | An owner with no tail learns of a drop only when it next needs a node. | held | histories | `00d922a1` |
 | P54 | No task ever has two primaries that accept segments, even if a node is frozen or cut off. | protocol: rule 5 | Monotonic clocks keep running. | held | histories, chaos. As far as it shows: no stale segment was taken | `c1b0c904` |
 | P55 | An open with another log or other settings is refused. | guarantees: What else | | held | cases | `04057e78` |
-| P56 | A drop deletes the rows and fences the owner. A delayed duplicate cannot drop a partition that was made since, even if its manifest is corrupt. That of an operator's drop spares one that was restored too. | guarantees: 4; proto: `DropStore` | | held | histories | `f0fff064` |
+| P56 | A drop deletes the rows and fences the owner. A delayed duplicate cannot drop a partition that was made since, even if its manifest is corrupt. That of an operator's drop spares one that was restored too. | guarantees: 4; proto: `DropStore` | | held | histories | `00d922a1` |
 
 ## E. Going on under faults
 
@@ -125,9 +125,9 @@ A disk cache may come back old, corrupt or full. Wall clocks may say anything. N
 | P61 | A rolling restart under load fails no request. | guarantees: What else; operations: Adding | An external scan gets 20 s more, or less if a file is compacted away. Reads have waited 3 s. | held | histories, cases | `c1b0c904` |
 | P62 | A planned move's target is at or above the floor when it takes over, and the floor never waits for it. | guarantees: What else | Segments wait up to 2 s. Not a target that is silent for 3 s. | held | cases. The floor rose all through a slow warm-up, and no read found the target behind. Its offset does not show from outside | `0691778f` |
 | P63 | An outage of storage costs no node its membership, and moves no task. Tasks read from the caches meanwhile. | guarantees: What else; concepts | Segments and external readers wait. A node cannot start meanwhile. | held | cases. It was broken on `3bec9320`: find 4 of [the finds](#what-it-found) | `c1b0c904` |
-| P64 | If one node loses its way to storage, or only its reads or its uploads of files fail, the others take over its tasks. | operations: TidemarkStorageFailing; slow-nodes | A node whose uploads fail keeps its tasks until another has uploaded something, or if only one of several buckets fails them. | held | cases. It was broken on `f0fff064` for a node whose bundles failed | `2001d899` |
+| P64 | If one node loses its way to storage, or only its reads or its uploads of files fail, the others take over its tasks. | operations: TidemarkStorageFailing; slow-nodes | A node whose uploads fail keeps its tasks until another has uploaded something, or if only one of several buckets fails them. | held | cases. It was broken on `f0fff064` for a node whose bundles failed | `00d922a1` |
 | P65 | Once faults stop, every task commits again, and every row can be read, with nobody's help. | guarantees: Recovery 1 and 5 | The log, storage and nodes with room for the load are up. A Streams job stops for an operator if Kafka has removed records that its store lacks, as after a kill and over a day down. | **broken** | histories, chaos, the audit, cases. No run failed, but a Rust task with no other owner can get `Fenced`, after [requests that reach Kafka late](bugs/late-request-fences-the-only-owner.md#a-request-of-an-earlier-open) or [a large transaction on a slow link](bugs/burst-outlasts-the-transaction-timeout.md#on-a-slower-link) | `2531ec0b` |
-| P66 | No process ends or panics by itself, and no `Corrupt` error comes unless an object is corrupt. | guarantees: Recovery | | held | histories | `f0fff064` |
+| P66 | No process ends or panics by itself, and no `Corrupt` error comes unless an object is corrupt. | guarantees: Recovery | | held | histories | `00d922a1` |
 | P67 | A node that refuses as busy blocks a task's reads, opens and commits, and fails none. | guarantees: What else | A read refused because too many wait for storage, and an external read, end in `Retry` after `timeout`. | held | cases. Opens only | `0691778f` |
 | P68 | A read, an open or an external call gives up with `Retry` after `timeout`. It does not hang. | api: `Config::timeout` | Unless the node says that it is busy. | held | cases | `9f79eec5` |
 | P69 | A client needs the address of only one node. | README: A cluster | After a restart of all nodes, one of its addresses must be a node. | held | cases | `04057e78` |
@@ -142,7 +142,7 @@ A disk cache may come back old, corrupt or full. Wall clocks may say anything. N
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P76 | A tree never has more than 12 runs. | concepts: In the bucket; guarantees: What is measured | At 12 its writer is slowed. | held | histories | `f0fff064` |
+| P76 | A tree never has more than 12 runs. | concepts: In the bucket; guarantees: What is measured | At 12 its writer is slowed. | held | histories | `00d922a1` |
 | P77 | A node keeps to `--storage-get-rate`, and jobs share it alike. Each kind of GET has one turn in eight. | guarantees: What else; caches: The GET budget | Leases and the placement are outside it. | held | cases. Not the turns of kinds | `c1b0c904` |
 | P78 | A node's resident size stays within `--memory`, whatever its callers do. | guarantees: What else; configuration: Memory | Kept by a ledger and by measuring. Socket buffers are outside it. | **broken** | histories, cases. No run failed, but rows of several MiB [take a small node past it](bugs/large-rows-and-a-flood-pass-memory.md#what-was-left) if it is full of partitions, and under a harder flood than these runs had | `e90e5e7e` |
 | P79 | Reads of large rows hold at most an eighth of `--memory`, and one lookup more. One read cannot kill a node. | guarantees: What else | Rows over 16 KiB then wait. | held | histories, cases. Only the resident size. The eighth was not measured | `0691778f` |
@@ -164,10 +164,10 @@ A disk cache may come back old, corrupt or full. Wall clocks may say anything. N
 | P90 | `rebuild` fences the owner and makes the partition anew from the log. It changes nothing unless the log covers the state. | guarantees: What else; repair | A corrupt manifest needs the settings given. | held | histories, cases | `04057e78` |
 | P91 | A restored manifest changes no answer. Its owner replays, earlier owners stay fenced, and no generation or epoch is used twice. The durable offset falls once, no lower than the backup's. | guarantees: 1, What else; repair: Restoring | It needs its files, and the log from its offset. An idle owner with no tail must be opened again. | retired | Its subject has gone with the manifests of single partitions, or with `raise-format` | |
 | P92 | While a manifest is corrupt or missing, none of its partition's files is deleted. A file's backup can be put back under its name. | repair: Restoring | | held | histories, cases | `04057e78` |
-| P93 | A timestamp far in the future empties no store. A write is refused before the log, and the transaction goes on. A replay, `import` and `rebuild` stop, and name the offset. | guarantees: What else; repair: Stream time | For a Rust job, `import` and `rebuild`: a tenth of the retention ahead of the clock, and at most an hour. | held | histories | `f0fff064` |
+| P93 | A timestamp far in the future empties no store. A write is refused before the log, and the transaction goes on. A replay, `import` and `rebuild` stop, and name the offset. | guarantees: What else; repair: Stream time | For a Rust job, `import` and `rebuild`: a tenth of the retention ahead of the clock, and at most an hour. | held | histories | `00d922a1` |
 | P94 | A timestamp ceiling brings back the rows that such a record expired, and outlives opens, restarts, rebuilds and drops. | guarantees: What else; repair: Stream time | The log must have them. A corrupt manifest loses it. | held | cases. A Rust store on a compacted topic [is refused a ceiling](bugs/ceiling-misdates-a-compacted-topic.md) once the bad timestamp is under an hour ahead | `e90e5e7e` |
 | P95 | An import holds an exact prefix, goes on after an interruption, brings back no deleted row, and yields to the first owner. | guarantees: What else; kafka-streams: The import | Clocks differ by well under half of `delete.retention.ms`. | held | the audit | `0691778f` |
-| P96 | What an earlier version stored stays readable. An unknown format is refused and left alone. | guarantees: What else; configuration: Formats | Nodes are upgraded first. | held | histories, cases. From 30b3ca48, through the migration | `f0fff064` |
+| P96 | What an earlier version stored stays readable. An unknown format is refused and left alone. | guarantees: What else; configuration: Formats | Nodes are upgraded first. | held | histories, cases. From 30b3ca48, through the migration | `00d922a1` |
 
 ## H. Operating
 
@@ -309,13 +309,13 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P201 | A snapshot holds exactly the writes up to its commit, in every store of the task, and never changes. | guarantees: Snapshots | | held | histories | `f0fff064` |
-| P202 | A confirmed snapshot stays until it is released, through any crash, move, rebuild, drop or open. | guarantees: Snapshots | A corrupt manifest loses it, and one that is put back has only its own. | held | histories | `f0fff064` |
+| P201 | A snapshot holds exactly the writes up to its commit, in every store of the task, and never changes. | guarantees: Snapshots | | held | histories | `00d922a1` |
+| P202 | A confirmed snapshot stays until it is released, through any crash, move, rebuild, drop or open. | guarantees: Snapshots | A corrupt manifest loses it, and one that is put back has only its own. | held | histories | `00d922a1` |
 | P203 | No file that a manifest or a snapshot needs is ever deleted, and none stays once nothing needs it. | guarantees: Snapshots | A snapshot that was never confirmed may exist until it is released. A file that no manifest ever named may stay for 15 minutes. | held | histories, cases, the simulation | `9f79eec5` |
-| P204 | A confirmed release or mark is durable, and may be repeated. A released snapshot never comes back. | guarantees: Snapshots | Release a snapshot only once it is confirmed, or its owner is fenced. | held | histories | `f0fff064` |
-| P205 | An open at a snapshot gives exactly its rows, keeps all snapshots, and fences the last owner. An unknown one is refused, and never taken for empty. | guarantees: Snapshots | Only without a log. | held | histories | `f0fff064` |
-| P206 | A longer retention brings back no row that has expired in the snapshot. | guarantees: Snapshots | | held | histories | `f0fff064` |
-| P207 | Without a log, a task reads its own writes, and external readers get the last snapshot that is marked complete. `rebuild` and `import` refuse the store. | guarantees: Snapshots; snapshots | | held | histories | `f0fff064` |
+| P204 | A confirmed release or mark is durable, and may be repeated. A released snapshot never comes back. | guarantees: Snapshots | Release a snapshot only once it is confirmed, or its owner is fenced. | held | histories | `00d922a1` |
+| P205 | An open at a snapshot gives exactly its rows, keeps all snapshots, and fences the last owner. An unknown one is refused, and never taken for empty. | guarantees: Snapshots | Only without a log. | held | histories | `00d922a1` |
+| P206 | A longer retention brings back no row that has expired in the snapshot. | guarantees: Snapshots | | held | histories | `00d922a1` |
+| P207 | Without a log, a task reads its own writes, and external readers get the last snapshot that is marked complete. `rebuild` and `import` refuse the store. | guarantees: Snapshots; snapshots | | held | histories | `00d922a1` |
 | P208 | `snapshot list`, `snapshot delete`, `--snapshot` and `verify` do as the table says. `drop --yes` deletes no snapshot. A partition takes 1,024, and refuses more. | snapshots | | held | cases. Not the rights | `a0262364` |
 
 ## O. Slow and unreachable nodes
@@ -352,7 +352,7 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P224 | Packed reads and `read_all` give what single reads would. A slow or failed task holds up no other. | frames; rust-client | The stream must be polled. | held | histories | `f0fff064` |
+| P224 | Packed reads and `read_all` give what single reads would. A slow or failed task holds up no other. | frames; rust-client | The stream must be polled. | held | histories | `00d922a1` |
 | P225 | A handle reads only with a token that may write its job, and only until that is revoked. Handles count toward their connection's memory. | frames | | held | cases. Of the memory, only the resident size | `3bec9320` |
 | P226 | A malformed entry closes its connection, and nothing in its frame is carried out. An unbound handle only has its read refused. | frames | | held | cases | `3bec9320` |
 | P227 | The Java client's frames, cache, tail and filter change no answer, and it reads and writes through the standby if it cannot reach its primary. | guarantees: Kafka Streams; owner-filter | | held | the audit, the comparison, sequences. In one of those, 12 of 13 gets were of absent keys | `9f79eec5` |
@@ -375,12 +375,12 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P237 | `snapshot create` takes each task at a commit, with its input position, while the job runs or not. Once it has succeeded, the snapshot is complete and stays. | snapshots; guarantees: Snapshots | A crashed task fails it, unless it is told `--allow-behind`. | held | sequences, emissions, histories, the simulation | `2531ec0b` |
+| P237 | `snapshot create` takes each task at a commit, with its input position, while the job runs or not. Once it has succeeded, the snapshot is complete and stays. | snapshots; guarantees: Snapshots | A crashed task fails it, unless it is told `--allow-behind`. | held | histories | `00d922a1` |
 | P238 | A snapshot expires after `--expire-after`. | snapshots | Up to 15 minutes late after a node has left. | held | cases | `a0262364` |
 | P239 | A backup exists only once each new file has been read back and checked. A corrupt backup is refused, and costs the store no row. | guarantees: Snapshots | Files of earlier backups are checked by size. | held | cases, sequences, histories | `a0262364` |
 | P240 | A backup, a restore or a clone that has stopped goes on when it is run again. | snapshots | | held | sequences, emissions, histories. For a clone that is paused, see P264 | `2531ec0b` |
-| P241 | A restore loses no row and fences earlier owners, on a running cluster or an empty one. It mends lost and corrupt files. | guarantees: Snapshots; snapshots | If the log has lost records that the store lacks too, the open stops. A corrupt manifest must be dropped first. | held | histories | `f0fff064` |
-| P242 | A clone starts with its snapshot's rows and input positions, or is refused. | guarantees: Snapshots | It cannot see a topic that the job both writes and reads. | held | a comparison with RocksDB, with records in flight. One row of a join differed, probably by a race in Kafka | `2001d899` |
+| P241 | A restore loses no row and fences earlier owners, on a running cluster or an empty one. It mends lost and corrupt files. | guarantees: Snapshots; snapshots | If the log has lost records that the store lacks too, the open stops. A corrupt manifest must be dropped first. | held | histories, sequences, cases, the simulation. Not on a log that is compacted past the snapshot | `a0262364` |
+| P242 | A clone starts with its snapshot's rows and input positions, or is refused. | guarantees: Snapshots | It cannot see a topic that the job both writes and reads. | held | a comparison with RocksDB, with records in flight. One row of a join differed, by a race in Kafka that RocksDB has too | `cfb78abf` |
 | P243 | A clone is never filled from a changelog that lacks its first rows. | guarantees: Snapshots | RocksDB does so after `--never-on-rocksdb`. | held | sequences. A job that was started too early stopped. Only on Tidemark: nothing would stop such a job on RocksDB | `8e418ef8` |
 | P244 | Each of these commands needs the right that its table names. | snapshots | | held | cases, with six tokens. Not `clone` | `a0262364` |
 
@@ -405,7 +405,7 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 | P254 | A disk that is too small keeps the chunks that are read, through compactions and on standbys. | caches: When not everything fits | | **broken** | cases. The standby was warm, but the hot chunks were fetched again once while the rows were rewritten: find 5 | `3bec9320` |
 | P255 | Jobs that compete get equal shares of a node's threads, disk reads and GETs. | operations: A noisy job | | **broken** | cases. Nobody starved or hung, also while flooding clients were frozen. The shares were not measured, and a known issue says that a flood still slows others | `c1b0c904` |
 | P256 | `status` and the metrics show each job's CPU, bytes read and read latency, and warn of slow reads. | operations: A noisy job | | held | cases. Only that `status` shows figures and warns | `2531ec0b` |
-| P257 | Rust answers that share the cache's rows or a read buffer are right. | api: `Task`, `ReadBatch` | | held | histories | `f0fff064` |
+| P257 | Rust answers that share the cache's rows or a read buffer are right. | api: `Task`, `ReadBatch` | | held | histories | `00d922a1` |
 
 ## W. Emitting on close, readers and clones
 
@@ -457,14 +457,14 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P284 | The migration keeps every row, offset, epoch and snapshot, while jobs run on their old clients. Nodes may be killed at any point, and an old node that wakes changes nothing. | upgrading | Reads and writes wait. | held | histories, cases. Only from format 3 | `f0fff064` |
+| P284 | The migration keeps every row, offset, epoch and snapshot, while jobs run on their old clients. Nodes may be killed at any point, and an old node that wakes changes nothing. | upgrading | Reads and writes wait. | held | histories, cases. Only from format 3 | `00d922a1` |
 | P285 | Without `--upgrade-to-format 4` a node changes nothing in an old bucket. Afterwards no old node joins. | upgrading | | held | cases | `bbc33685` |
 | P286 | Backups and Flink's checkpoints of earlier releases restore as they are. | upgrading | | held | cases. Only those of 30b3ca48 | `243ee0d7` |
-| P287 | Any one copy of a bundle may be corrupt or lost, and no reader notices. | repair | | held | histories | `f0fff064` |
+| P287 | Any one copy of a bundle may be corrupt or lost, and no reader notices. | repair | | held | histories | `00d922a1` |
 | P288 | A node replaces a bad copy: a missing one within ten minutes, a corrupt one within a day, and either when `verify` asks. | repair | | held | cases. Only by `verify` | `bbc33685` |
 | P289 | `give-up-bundle` lists the partitions that are lost, and the others go on as they were. | repair | One of which no object tells looks dropped. | held | cases | `bbc33685` |
 | P290 | A dropped store's bytes leave the bucket within 65 minutes. | guarantees: What else | Its snapshots keep theirs. | not checked | | |
-| P291 | A family's member is read and written as any store is, and has its own retention. | rust-client: Families | | held | a model, under the recorder's faults | `f0fff064` |
+| P291 | A family's member is read and written as any store is, and has its own retention. | rust-client: Families | | held | a model, under the recorder's faults | `00d922a1` |
 | P292 | A split's job starts with all the rows and input positions at which the old one stopped, or its stores do not open. The command may be killed and run again. | guarantees: Snapshots; split | Each half has its own stream time. | held | a comparison with RocksDB, cases. It was broken before `8017cda7` | `243ee0d7` |
 | P293 | Flink's values, maps and timers take keys of any length. | flink | Lists do not. | held | a comparison with the heap backend. Not timers | `243ee0d7` |
 
