@@ -66,3 +66,41 @@ At `7c0c9c96`, move p99 was **2.02 s.** Read p99 was 0.9 to 1.6 s for three seco
 
 **What stands in the way is CPU.** A move stops all work for the 0.4 to 0.7 s of its opens, and a machine that is 95% busy must then make that up. Lookups also rise further than blindness explains, which is to about 2.3 million:
 the job drops a read that has stalled, in order to announce its backlog, and then asks again. The next steps are a way to prefetch beside a running read, which [was built later](hot-task.md#the-client-prefetches-by-itself), and opens that share one write.
+
+## Downloads counted twice
+
+**Wrong guesses:** a lock, page faults, the allocator's purge, or a blocking call on a serving thread. We traced every serving thread of `failover --scale 0.75` with `bpftrace`, from each return of `epoll_wait` to its next call.
+In the seconds with pauses of 200 to 274 ms, no thread was away from its sockets for over 29 ms. So the reads waited for something, while their threads did not.
+
+**The cause.** The memory ledger adds what is promised to what it measures. A download's grant stayed a promise after its buffer had been allocated, so it counted twice.
+During fills the ledger therefore seemed to be nearly empty, and a node that is short of memory ran one wave of lookups at a time, for all its tasks.
+
+**The change.** A download stops counting as promised when its response begins, which the bucket now tells it. Counting it as allocated from its request on would have needed no such call, but would leave all downloads uncounted until their first bytes.
+
+These are single runs of 100 s, all on bundles. The first three were built from the profile of `f74f0e35`, which fitted less each time.
+
+| | longest pause, ms | read p99; in the worst 5 s | GETs that reads waited for |
+| --- | --- | --- | --- |
+| before | 274 | 38; 126 | 19 |
+| downloads counted once | 131 | 8.1; 43 | 2 |
+| and a shortage leaves reads an eighth of their pool, in place of one wave; with other changes | 153 | 9.2; 15.7 | 7 |
+| and only allocated memory makes a shortage; the optimized build of `00d922a1` | **142** | 6.9; **10.9** | 3 |
+
+In the second run, both pauses of over 100 ms came in seconds in which waves ran one at a time. The ledger was then short only by promises: allocated memory never reached its reserve.
+
+**What is left is a GET.** In the last two runs the only pause of over 100 ms came in a second with one such GET, which takes 20 to 200 ms. The kill cost 83 and 63 ms. We did not find why those few reads meet a file that is not local.
+
+## A moved task, on bundles
+
+Single runs of the full `rebalance`, with that outdated profile. They left 0 to 7% of the machine idle, and read p99 was over 10 ms before the move too.
+
+| | move p99, s | payments in the first two seconds | lookups in the second | filters loaded in the first; the second |
+| --- | --- | --- | --- | --- |
+| `d3ae837c` | **2.4** | 143,000; 378,000 | 1.4 million | 151; 417 |
+| a later build, whose client prefetches for its backlog | **3.0** | 111,000; 205,000 | 2.1 million | 79; 505 |
+| and asks for its filter as soon as it has opened | **3.2** | 115,000; 183,000 | 2.2 million | 36; 526 |
+
+**Asking for the filter at once gained nothing, so no hint was built.** The opens themselves take most of the first second, with half of the machine idle. In the second run 816 of their 1,200 flushes had ended in it, with 937 PUTs.
+So most probably upload a file before their bundle, which is two writes in a row. The backlog must then be made up on full cores.
+
+A task now prefetches nothing beside its first batch, which was not timed at this size. The next step is to let an open's flush be a piece whatever its size, so that it takes one write.

@@ -96,3 +96,43 @@ One run each, with the seed 7121.
 | the same with `--node-count 1` | 75,656 | **3.1%** | |
 
 So standbys leave **78%** of the capacity, against a target of 90.
+
+## After bundles, one pool for reads and BOLT: `00d922a1`
+
+This was another such machine. Each side was built by its own `scripts/build-optimized`, so BOLT is on one side only. That script ran whole, in 15 minutes beside the release's.
+The release is `30b3ca48` itself. The seeds were 27183, 66029 and 91457. No answer was wrong and no update lost.
+
+| `peak --scale 0.05` on a disk | payments a core-second | read p99, ms | cores: nodes; workers | state over memory |
+| --- | --- | --- | --- | --- |
+| the release | 20,133, 20,316, 16,795 | 6.7, 7.1, 7.8 | 0.85, 0.84, 1.01; 0.40, 0.41, 0.49 | 10.0, 10.4, 10.4 |
+| now | 19,906, 21,036, 18,626 | 6.4, 6.1, 6.1 | 0.83, 0.75, 0.86; 0.44, 0.45, 0.50 | 9.3, 8.9, 9.3 |
+| Zipf 0.6: the release | 11,478, 10,082, 11,955 | **11,900, 13,200, 10,000** | 1.45, 1.30, 1.42; 0.50, 0.30, 0.54 | 10.2, 10.7, 10.7 |
+| now | 15,916, 14,604, 14,311 | **15, 25, 15** | 1.12, 1.25, 1.24; 0.47, 0.48, 0.52 | 9.2, 9.5, 9.4 |
+
+**That is 0.99, 1.04 and 1.11 times the release, which is within its own range.** With Zipf 0.6 it is 1.39, 1.45 and 1.20, and the release committed only 89, 64 and 93% of its input.
+Each whole run took 8 to 13 s longer than the release's, outside the load. We did not find in which phase.
+
+### The full peak
+
+There was time for only 60 s of the optimized build. The longer run is of `bbc33685` with [downloads counted once](pauses.md#downloads-counted-twice), built from the profile of `f74f0e35`, with frame pointers and no BOLT.
+
+| | 60 s | 200 s | the limit |
+| --- | --- | --- | --- |
+| payments a core-second | 22,289 | 20,989 | 79,000 |
+| µs a payment: nodes; workers | 22.8; 22.2 | 23.6; 24.0 | 6.8; 5.8 |
+| disk reads; bytes written, a payment | 0.77; 890 | | 0.37; 238 |
+| read p50; p99; p99.9, ms | 2.9; 9.3; 20 | 3.1; **13.3** | 2.3; 7.8 |
+| read p99 in the worst 5 s; that of a bare echo | **14.7**; 5.7 | **223**; 9.0 | |
+| the machine was idle, %, in spans of 10 s | 9 to 14 | 1 to 12 | |
+| a slow round trip, ms: in transit; in the node | 6.7; 0.2 | | |
+| the slowest task's lag, s | 0.11 | 0.74 | |
+| loading the state, s | 74 | 74 | |
+| PUTs a second | 259 | 266 | |
+
+Three seconds of the longer run's profile gave the workers 38% of the machine, serving threads 24, the stand-ins and the checker 14, storage threads 5, compactions 3 and flushes 1. It was 14% idle.
+The script that printed the phases' half, 90% and last had a bug, so those were lost, and the table above is the latest that has them.
+
+**The job takes 3.6 times its least CPU, and the tail is a wait for cores.** In the longer run's worst seconds, compactions wrote 380 to 480 MB a second, the nodes took 13 to 15 cores in place of 12, and 1 to 3% of the machine was idle.
+A bare echo then had a p99 of 8 to 11 ms by itself. Trees still touch the cap of 12 runs, but in those seconds no task waited for a full tail.
+
+**A steady cluster moved nothing:** the nodes made no claim in those 200 s. Nothing was changed for that here.
