@@ -209,9 +209,31 @@ The figures for `30b3ca48` are older, and other changes have come since, so time
 Leases and the placement are $220 of each bill. A checkpoint of 1,280 partitions takes 0.8 to 1.0 s. `stores` takes 3.5 s for them.
 At first the scan for orphans read other members' bundles again for each partition, and the bills were $648 and $723.
 
-**Recoveries miss their targets, and we have not profiled them.** During the kill the nodes used 2.5 cores, and the load one. Each piece still takes a turn at the limit of 1,000 GETs a second, even if it shares its GET, and a survivor has 3,400 partitions with several pieces each.
-15,000 of the requests were GETs of bundles, so the 16 MiB in which those are shared is too small for pieces that are read in no order.
+During that kill the nodes used 2.5 cores, and the load one. 15,000 of the requests were GETs of bundles, so the 16 MiB in which those are shared is too small for pieces that are read in no order.
 By the end of the run, after both kills and a snapshot of everything, the bucket's process held 2.1 GB, against 0.4 GB in the steady state. We did not wait to see that fall.
+
+## Recovery on 32 cores
+
+Two limits were made for manifests of single partitions, and held a takeover up. Both were found by reading, and were not timed apart.
+
+- Standbys were promoted 64 at a time, and each claim waits for a bundle. That is under 200 a second. They now all share one.
+- Each piece took a turn at the limit of 1,000 GETs a second, even if it shared its GET. Now only the first does. With a limit of 10, a test's 300 pieces take under 3 s, where they need 30 s with a turn each.
+
+This is one run at `cfb78abf`, of a release build, with one serving thread for each node. The end of a CI run and the fleet below shared the machine. All 2.6 million rows were right.
+
+| 40,960 partitions | target | measured |
+| --- | --- | --- |
+| requests a month | $1,000 | $472 |
+| opening them all, s | 5 | **8.4** |
+| one node is killed, until half; 90%; the last are durable, s | 8 | 9.2; 10.4; **13.6** |
+| all nodes are killed, likewise | 16 | 22; 25; **32** |
+| the nodes' cores; memory for a partition | 0.6; 30 kB | **1.4; 39 kB** |
+
+The figures above had five cores, so the difference is not the gain of those two changes. **The load's one process used 1.6 to 1.8 of its two threads** in all three waits, while a node used 0.4 to 1.1 cores. So it may be the limit here.
+In a profile of an earlier restart, samples, load reports and eviction, which still walk all replicas, took a sixth to a quarter of a node's CPU.
+
+**250,000 partitions did not open in time.** After 200 s, 146,000 had. The nodes used a quarter of a core each, and the load 1.4 cores and 6.4 GB, with opens that timed out or lost their connections.
+The cause was not traced, and the run was ended there. It should be repeated with several processes for the load.
 
 ## Memory on small nodes
 

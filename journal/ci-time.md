@@ -71,3 +71,8 @@ The product does what its protocol says, so the test now waits until the standby
 **Not built:** to ask the standby again while the slow primary has the read. That would save such a task one slow read for each flush.
 
 **A mistake.** The commit that made the lanes also undid the commit before it, with the two seams for bundles. No test could notice, since that one changed no behaviour. It was made again.
+
+## With bundles as the default
+
+Two runs in a row passed, in 1,039 and 932 s. Each built the workspace anew, beside other work. The simulations take 4,800 core-seconds, and the lanes of Flink 1.20 and of the Streams example end last.
+An earlier run found a race in `clone`: Kafka confirms a transaction before its offsets show, so the command took its own records in flight for a job's. It now waits for them.
