@@ -9,7 +9,7 @@ A tester who wrote none of the product judged the tests that had changed, read t
 
 | find | how it was found | outcome |
 | --- | --- | --- |
-| **A split processed input twice.** A subtopology without stores survives the growth of its input, if its repartition topic has a named number of partitions. It read the new partitions, and the new job read them again. An input with twice that topic's partitions, whose upper half was empty at the snapshot, was also taken for one that had grown. | By reading. In both cases 12 of 40 keys then counted 4 for 3 records. | Mended by 8017cda7. Both cases pass, also after the code freeze. |
+| **A split processed input twice.** A subtopology without stores survives the growth of its input, if its repartition topic has a named number of partitions. It read the new partitions, and the new job read them again. An input with twice that topic's partitions, whose upper half was empty at the snapshot, was also taken for one that had grown. | By reading. In both cases 12 of 40 keys then counted 4 for 3 records. | Mended by 8017cda7. Both cases pass, also at 00d922a1. |
 | **A node whose bundles failed kept its tasks for good,** if its peers' files were all pieces. No task of its could flush or be opened. | By giving promises-4 of c591417b its trigger in the new format. Chaos had missed it, since one of its nodes has no pieces. | Mended by 2001d899. The flush now ends after 13 s. |
 | **A confirmed commit goes back without an error,** if its node dies at once and both copies of that bundle are deleted before a lease has reported it. | By reading. An external reader of a store without a log had 200 rows, and then 100. | A known issue, with `nor_for_one_that_no_lease_has_reported`. |
 | **A head that is corrupt in both copies stops the whole cluster** after a restart of all nodes, where the manual said that it stops one node's slots. | By reading. None of 12 partitions answered until `give-up-bundle`, and then all 8 of the other nodes did. | The manual says so. |
@@ -78,7 +78,7 @@ Its new faults damage one copy of most bundles, seals, leases and the placement.
 | families, no disk, and 909 images loaded | bbc33685 | 3 | 8,268 | 289,701 | 5,302 | none |
 | families, in three zones | 2001d899 or just after | 6 | 6,831 | 253,823 | 5,249 | none |
 | a node that half works for 45 s, in which no task may get an error | 243ee0d7 | 3 | 5,922 | 178,200 | 16,291 | none |
-| **After the code freeze:** migration; a frozen old node; families, the old Java client, damaged copies and a lost placement | 00d922a1 | 5 | 5,687 | 192,539 | 7,028 | none |
+| **After the last features:** migration; a frozen old node; families, the old Java client, damaged copies and a lost placement | 00d922a1 | 5 | 5,687 | 192,539 | 7,028 | none |
 | migration in two buckets, with tasks that fall idle, and held requests | 00d922a1 | 4 | 9,415 | 403,455 | 5,070 | none |
 | two buckets, families and the Java client; damaged copies, seals, a lease and the format's marker | 00d922a1 | 4 | 6,542 | 232,559 | 7,162 | none |
 | families, no disk, and 1,043 images loaded | 00d922a1 | 3 | 10,800 | 376,224 | 7,128 | none |
@@ -89,7 +89,7 @@ Its new faults damage one copy of most bundles, seals, leases and the placement.
 | **After the last two fixes:** migration; a frozen old node; families, damaged copies and a lost placement | cfb78abf | 4 | 5,813 | 224,981 | 6,117 | none |
 | families; three older placements, and `cluster/` deleted twice | cfb78abf | 4 | 2,846 | 128,570 | 4,275 | none |
 
-The recorder can fail: it caught each of 15 faults that were planted in a record. After the freeze, the family's tasks also used `Task::set_backlog`.
+The recorder can fail: it caught each of 15 faults that were planted in a record. In the later runs, the family's tasks also used `Task::set_backlog`.
 Each run had 30 to 70 s of faults, besides its migration. The counts leave out the family's program and the Java client. Builds before 243ee0d7 were copied from their authors' folders, some just before a rebase.
 
 ## Used as a user would
