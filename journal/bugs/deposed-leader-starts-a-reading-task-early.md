@@ -44,3 +44,14 @@ An open went on if only the deposed leader had answered within 3 s. And it asked
 
 **Left open.** An owner that has written and moved no offset, as by a punctuator, unless it committed new ends with one that stayed: `anOpenLearnsTheTrueEndAfterAnOwnerThatHasMovedNoOffset`. To ask at every open would cover that, and was not built:
 each failover after a broker's death would wait 3 s for each store. Nor can any question help if all the replicas that answer are cut off from the controller, which `onBothEnginesATaskReadsOldRows` stands for.
+
+## A consumer that stays with the deposed leader
+
+Found as `soItDoesAfterAnOwnerOnRocksDb` failed in one run of CI in five. In a loop on a busy machine, 2 of 14 runs were stuck. No answer was wrong.
+
+**Cause.** The open had learned the true end. But the library's own consumer is made later, from any broker, and that could be the deposed leader. It answers each fetch with no records and no error, so the consumer never asked another.
+Each read failed after 30 s, the thread gave its tasks up, and the next read used the same consumer.
+
+**Fix.** A read takes a new consumer after 3 s in which its leader says that it has no more, and at once if that leader lacks the offset. The loop then passed 14 of 14, in at most 14 s.
+
+**Test.** `aReadOfTheChangelogLeavesTheDeposedLeader` sends the first consumer to the deposed leader. **Cost.** A read that waits for an open transaction makes a consumer every 3 s.

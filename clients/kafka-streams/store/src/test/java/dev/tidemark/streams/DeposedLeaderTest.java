@@ -2,6 +2,7 @@ package dev.tidemark.streams;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.client.Failure;
@@ -122,7 +123,7 @@ class DeposedLeaderTest {
   }
 
   /** The two admin clients that an instance starts with happen to ask the deposed leader. */
-  public static final class MeetsTheDeposed extends DefaultKafkaClientSupplier {
+  public static class MeetsTheDeposed extends DefaultKafkaClientSupplier {
     static volatile String deposed;
     static volatile TopicPartition changelog;
 
@@ -168,10 +169,37 @@ class DeposedLeaderTest {
     }
   }
 
-  /** RocksDB commits no ends of changelogs. The second of two real brokers is cut off. */
+  /** So does the first consumer with which the library reads committed records. */
+  public static final class ReadsFromTheDeposed extends MeetsTheDeposed {
+    static final AtomicInteger READERS = new AtomicInteger();
+
+    @Override
+    public org.apache.kafka.clients.consumer.Consumer<byte[], byte[]> getRestoreConsumer(
+        Map<String, Object> config) {
+      var own = new HashMap<>(config);
+      if (config.get("client.id").toString().endsWith("tidemark")
+          && READERS.incrementAndGet() == 1) {
+        own.put("bootstrap.servers", deposed);
+      }
+      return super.getRestoreConsumer(own);
+    }
+  }
+
+  /** RocksDB commits no ends of changelogs. */
   @ParameterizedTest
   @EnumSource
   void soItDoesAfterAnOwnerOnRocksDb(TrueLeader trueLeader) throws Exception {
+    joinAfterRocksDb(trueLeader, MeetsTheDeposed.class);
+  }
+
+  @Test
+  void aReadOfTheChangelogLeavesTheDeposedLeader() throws Exception {
+    joinAfterRocksDb(TrueLeader.DESCRIBES, ReadsFromTheDeposed.class);
+    assertTrue(ReadsFromTheDeposed.READERS.get() > 1);
+  }
+
+  /** The second of two real brokers is cut off. */
+  private static void joinAfterRocksDb(TrueLeader trueLeader, Class<?> clients) throws Exception {
     MeetsTheDeposed.trueLeader = trueLeader;
     String job = DevCluster.newJob();
     var changelog = new TopicPartition(job + "-s-changelog", 0);
@@ -202,7 +230,7 @@ class DeposedLeaderTest {
         producer.send(new ProducerRecord<>(changelog.topic(), "k", "committed")).get();
         producer.send(new ProducerRecord<>(job, "k", "")).get();
       }
-      settings.put("default.client.supplier", MeetsTheDeposed.class);
+      settings.put("default.client.supplier", clients);
       var joined = new CompletableFuture<String>();
       var topology = joining(job, () -> {}, joined::complete);
       try (var ofLeader = Admin.create(Map.of("bootstrap.servers", addresses.get(0)));

@@ -17,7 +17,10 @@ public final class Constants {
   /** How long a changelog must end below its store before an open says that it has lost records. */
   static final long DEPOSED_LEADER_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** How long an open waits at first for each replica's word on where its changelog ends. */
+  /**
+   * How long an open waits at first for each replica's word on where its changelog ends, and a read
+   * for a leader that says it has no more.
+   */
   static final Duration REPLICA_TIMEOUT = Duration.ofSeconds(3);
 
   /** How many offsets below the store's are searched for the latest owner that has written. */

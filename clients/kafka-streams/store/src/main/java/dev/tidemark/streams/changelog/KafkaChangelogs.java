@@ -1,6 +1,7 @@
 package dev.tidemark.streams.changelog;
 
 import static dev.tidemark.streams.changelog.Constants.POLL_TIMEOUT;
+import static dev.tidemark.streams.changelog.Constants.REPLICA_TIMEOUT;
 
 import dev.tidemark.client.DaemonThreads;
 import dev.tidemark.client.Failure;
@@ -294,20 +295,37 @@ public final class KafkaChangelogs implements Changelogs {
     return "Read on the topic " + changelog.topic();
   }
 
+  /**
+   * A deposed leader says that it has no more, or not even that offset. Its consumer would never
+   * ask another broker, so a new one does.
+   */
   @Override
   public synchronized Batch read(TopicPartition changelog, long from, long until) {
     if (closed) {
       throw new Failure(Kind.RETRY, "the worker is closed");
     }
     try {
-      if (consumer == null) {
-        consumer =
-            clients.getRestoreConsumer(BootstrapServers.withBrokers(consumerConfig, brokers()));
+      for (long end = System.nanoTime() + timeout.toNanos(); System.nanoTime() - end < 0; ) {
+        if (consumer == null) {
+          consumer =
+              clients.getRestoreConsumer(BootstrapServers.withBrokers(consumerConfig, brokers()));
+        }
+        seek(consumer, changelog, from);
+        long limitNanos = Math.min(REPLICA_TIMEOUT.toNanos(), end - System.nanoTime());
+        var batch = poll(consumer, changelog, from, until, limitNanos);
+        if (batch.isPresent()) {
+          return batch.get();
+        } else if (consumer.currentLag(changelog).orElse(1) <= 0) {
+          closeConsumer();
+        }
       }
+      throw nothingBeyond(changelog, from);
+    } catch (InvalidOffsetException e) {
+      closeConsumer();
+      throw failedRead(e, changelog, from);
     } catch (KafkaException e) {
-      throw failure(e, reading(changelog));
+      throw failedRead(e, changelog, from);
     }
-    return read(consumer, changelog, from, until);
   }
 
   @Override
@@ -315,13 +333,14 @@ public final class KafkaChangelogs implements Changelogs {
     try (var uncommitted = newUncommittedConsumer(Map.of())) {
       long count = 0;
       while (from < until) {
-        var batch = read(uncommitted, changelog, from, until);
+        seek(uncommitted, changelog, from);
+        var batch = poll(uncommitted, changelog, from, until);
         count += batch.records().size();
         from = batch.end();
       }
       return count;
     } catch (KafkaException e) {
-      throw failure(e, reading(changelog));
+      throw failedRead(e, changelog, from);
     }
   }
 
@@ -358,8 +377,7 @@ public final class KafkaChangelogs implements Changelogs {
       if (!BatchHeader.collect(uncommitted, fetched)) {
         return Optional.empty();
       }
-      uncommitted.assign(List.of(changelog));
-      uncommitted.seek(changelog, from);
+      seek(uncommitted, changelog, from);
       while (from < until) {
         long position = poll(uncommitted, changelog, uncommitted.position(changelog), until).end();
         for (var batch = fetched.poll(); batch != null && from < until; batch = fetched.poll()) {
@@ -372,40 +390,49 @@ public final class KafkaChangelogs implements Changelogs {
       }
       return Optional.of(false);
     } catch (KafkaException e) {
-      throw failure(e, reading(changelog));
+      throw failedRead(e, changelog, from);
     }
   }
 
-  private Batch read(
-      Consumer<byte[], byte[]> consumer, TopicPartition changelog, long from, long until) {
-    try {
-      consumer.assign(List.of(changelog));
-      consumer.seek(changelog, from);
-    } catch (KafkaException e) {
-      throw failure(e, reading(changelog));
-    }
-    return poll(consumer, changelog, from, until);
+  private static void seek(Consumer<?, ?> consumer, TopicPartition changelog, long from) {
+    consumer.assign(List.of(changelog));
+    consumer.seek(changelog, from);
   }
 
   private Batch poll(
       Consumer<byte[], byte[]> consumer, TopicPartition changelog, long from, long until) {
-    try {
-      for (long end = System.nanoTime() + timeout.toNanos(); System.nanoTime() - end < 0; ) {
-        var records = consumer.poll(POLL_TIMEOUT).records(changelog);
-        long position = Math.min(consumer.position(changelog), until);
-        if (position > from) {
-          return new Batch(records.stream().filter(r -> r.offset() < until).toList(), position);
-        }
+    return poll(consumer, changelog, from, until, timeout.toNanos())
+        .orElseThrow(() -> nothingBeyond(changelog, from));
+  }
+
+  private static Optional<Batch> poll(
+      Consumer<byte[], byte[]> consumer,
+      TopicPartition changelog,
+      long from,
+      long until,
+      long limitNanos) {
+    for (long end = System.nanoTime() + limitNanos; System.nanoTime() - end < 0; ) {
+      var records = consumer.poll(POLL_TIMEOUT).records(changelog);
+      long position = Math.min(consumer.position(changelog), until);
+      if (position > from) {
+        var wanted = records.stream().filter(it -> it.offset() < until).toList();
+        return Optional.of(new Batch(wanted, position));
       }
-      throw new Failure(
-          Kind.RETRY,
-          "%s gives nothing beyond offset %d yet. If that is in tiered storage, raise %s"
-              .formatted(changelog, from, FETCH_WAIT));
-    } catch (InvalidOffsetException e) {
-      throw new Failure(Kind.REOPEN, changelog + " no longer has offset " + from);
-    } catch (KafkaException e) {
-      throw failure(e, reading(changelog));
     }
+    return Optional.empty();
+  }
+
+  private static Failure nothingBeyond(TopicPartition changelog, long offset) {
+    return new Failure(
+        Kind.RETRY,
+        "%s gives nothing beyond offset %d yet. If that is in tiered storage, raise %s"
+            .formatted(changelog, offset, FETCH_WAIT));
+  }
+
+  private static Failure failedRead(KafkaException cause, TopicPartition changelog, long from) {
+    return cause instanceof InvalidOffsetException
+        ? new Failure(Kind.REOPEN, changelog + " no longer has offset " + from)
+        : failure(cause, reading(changelog));
   }
 
   @Override
