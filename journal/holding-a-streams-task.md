@@ -24,5 +24,7 @@ for the other tasks of a slow thread, which Streams would not have polled.
 
 The first lag went by the newest end. On a thread whose every round takes over 500 ms, an input that keeps getting older timestamps then never had a lag of 0, and the other input starved.
 A record now waits only for what the other input had when it was polled (`aRecordDoesNotWaitForWhatItsOtherInputHasGotSinceItWasPolled`).
+That holds while the consumer itself says a lag of 0. Above that the task waits, as in any Streams job. The test's first form missed this, and failed once in 20 runs: its punctuator sent two records in the time that the thread took one,
+so a record that missed its first poll never came to its turn. It now sends one for each poll, and still fails if the lag goes by the newest end.
 
 **The cost.** Polling ahead gained about a tenth of a backlog's throughput, by [noisy figures](kafka-payments.md#polling-ahead). That was not measured again.

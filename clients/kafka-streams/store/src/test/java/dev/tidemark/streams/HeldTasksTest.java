@@ -155,16 +155,15 @@ class HeldTasksTest {
     var rounds = new AtomicInteger();
     var isProcessed = new AtomicBoolean();
     hooks.process = (store, record) -> isProcessed.compareAndSet(false, record.key().equals("2"));
-    hooks.punctuate =
-        store -> {
+    afterEachPoll(
+        records -> {
           rounds.incrementAndGet();
-          // The fetch that is under way takes the first, and the next poll only that.
+          // The consumer hears of it only in its next poll, so it says a lag of 0 until then.
           send(first, 1);
           Broker.PRODUCER.flush();
           Utils.sleep(550);
-          send(first, 1);
-          Broker.PRODUCER.flush();
-        };
+        });
+    send(first, 1);
     var topology =
         hooks
             .topology(second, out)

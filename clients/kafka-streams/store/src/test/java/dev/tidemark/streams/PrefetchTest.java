@@ -40,6 +40,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Jobs whose keys are not their records' own, restarted with empty caches, seldom wait. */
 class PrefetchTest {
   private static final int RECORDS = 2000;
+
+  /** Streams' {@code max.poll.records}. */
+  private static final int POLLED_RECORDS = 1000;
+
   private static final UnaryOperator<String> HASH =
       key -> Integer.toHexString(key.hashCode() * 977);
 
@@ -198,7 +202,11 @@ class PrefetchTest {
       instance.await("the output", () -> Broker.committed(out).size() == 2 * RECORDS);
       assertEquals(Set.of("3 events"), Set.copyOf(output().values()));
       assertFew(instance.total("cache-miss-total"));
-      assertEquals(instance.total("prefetch-total"), instance.total("prefetch-used-total"));
+      // The first record waits. Any other that does has met a prefetch which a busy node left
+      // unanswered, and asks again for the rest of its poll. No other key may go unread.
+      long used = instance.total("prefetch-used-total");
+      long unread = instance.total("prefetch-total") - used;
+      assertTrue(unread <= (RECORDS - 1 - used) * POLLED_RECORDS, unread + " beside " + used);
       // A row takes about 100 bytes, and the first poll's prefetch has 64 for each card.
       long bytes = instance.total("cache-bytes");
       assertTrue(bytes < RECORDS * 60 * 100, bytes + " bytes");
