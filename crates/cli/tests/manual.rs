@@ -1,6 +1,6 @@
 //! Holds the manual to its rules: self-contained, with links and names of tests that are right.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -118,4 +118,44 @@ fn every_test_that_a_page_names_exists() {
         named.retain(|it| !known.contains(it.as_str()));
         assert!(named.is_empty(), "{page} names {named:#?}");
     }
+}
+
+/// Each known issue's id, and the paragraphs under its heading.
+fn known_issues() -> BTreeMap<String, Vec<String>> {
+    let (page, mut issues) = (read(&root().join("docs/known-issues.md")), BTreeMap::new());
+    for entry in page.split("\n### ").skip(1) {
+        let mut paragraphs = entry.split("\n\n").map(|it| it.trim().to_owned());
+        let id = paragraphs.next().unwrap();
+        assert!(issues.insert(id.clone(), paragraphs.collect()).is_none(), "{id} is used twice");
+    }
+    assert!(!issues.is_empty());
+    issues
+}
+
+#[test]
+fn the_readme_links_to_each_known_issue_and_has_its_first_line() {
+    let readme = read(&root().join("README.md"));
+    let is_issue = |line: &&str| line.starts_with("- [") && line.contains("known-issues.md#");
+    let listed: BTreeSet<_> = readme.lines().filter(is_issue).map(str::to_owned).collect();
+    let line = |(id, paragraphs): (String, Vec<String>)| {
+        format!("- [{id}](docs/known-issues.md#{}) {}", id.to_lowercase(), paragraphs[0])
+    };
+    let entries: BTreeSet<_> = known_issues().into_iter().map(line).collect();
+    let unmatched: Vec<_> = listed.symmetric_difference(&entries).collect();
+    assert!(unmatched.is_empty(), "only one of the two lists has {unmatched:#?}");
+}
+
+#[test]
+fn each_known_issue_says_who_meets_it_what_happens_what_to_do_and_its_test() {
+    for (id, paragraphs) in known_issues() {
+        let labels: Vec<_> = paragraphs[1].lines().filter_map(|it| it.split('*').nth(1)).collect();
+        assert_eq!(labels, ["Who meets it:", "What happens:", "What to do:", "Test:"], "of {id}");
+    }
+}
+
+#[test]
+fn the_readme_folds_no_issue_away_that_loses_data_or_answers_wrongly() {
+    let readme = read(&root().join("README.md"));
+    let (_, folded) = readme.split_once("<details>").unwrap();
+    assert!(!folded.contains("**Loses data.**") && !folded.contains("**Answers wrongly.**"));
 }
