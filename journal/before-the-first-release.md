@@ -87,7 +87,7 @@ Upgrade the nodes first, as above, and then the jobs and the `tidemark` command.
 - **A Rust job on Kafka** keeps its input positions in [a topic of its own](../docs/rust-client.md#on-kafka), so it must be allowed to make that, or be given it. It also
   needs `DescribeConfigs` on its topics, and on compacted ones `Read` on the group `JOB-tidemark-import`. Upgrade it before it has been idle for Kafka's `offsets.retention.minutes`.
   It cannot go back: the earlier client does not find those positions.
-- **A Kafka Streams job** stops at its start if a changelog has `LogAppendTime`, or if it has `exactly_once_v2` and [a store with logging off](../docs/kafka-streams.md#stores-with-logging-off)
+- **A Kafka Streams job** stops at its start if a changelog has `LogAppendTime`, or if it has `exactly_once_v2` and [a store with logging off](../docs/reference/kafka-streams.md#stores-with-logging-off)
   whose loss it has not accepted. A key-value store whose name ends in `.window` or `.session` is replayed under a new name. A window store of the DSL is
   [replayed once](bugs/late-record-resets-a-window-of-an-older-store.md), when a restart is first followed by a record that needs an expired window.
   To choose the time, run `tidemark rebuild --escaped-prefix` with [the longer `--retention`](../docs/internals/kafka-rows.md#settings).

@@ -235,7 +235,7 @@ carry, [a disk stays at its limit](overloaded-disk.md).
 ## Against embedded engines
 
 **With tasks spread over the nodes, Tidemark does less for each core than embedded RocksDB.** It does more only with
-[`workers.by_primary`](../lab/bench/README.md#your-own), which puts tasks that have the same primary on the same workers. The Rust client [now ships that](../docs/rust-client.md#assigning-tasks-to-workers), and RocksDB has since been [tuned again](peers.md#rocksdb-again-and-a-row-cache). These runs
+[`workers.by_primary`](../lab/bench/README.md#your-own), which puts tasks that have the same primary on the same workers. The Rust client [now ships that](../docs/reference/rust-client.md#assigning-tasks-to-workers), and RocksDB has since been [tuned again](peers.md#rocksdb-again-and-a-row-cache). These runs
 were made from outside the project, at `e916ed7`:
 
 | tasks | payments a core-second, over RocksDB's: three runs |

@@ -53,6 +53,6 @@ the allocator returning pages, since the node is always at its limit. Without a 
 ## The bound on an open transaction
 
 Draw 89 writes 90 MB a second and commits every 30 s. The task must keep those rows to read them, and cannot commit by itself, since only the job knows its input position.
-So the job has to commit by size too, as Kafka Streams' KIP-892 proposes. [The sizing guide](../docs/rust-client.md#large-transactions) says so. The client reports the open
+So the job has to commit by size too, as Kafka Streams' KIP-892 proposes. [The sizing guide](../docs/reference/rust-client.md#large-transactions) says so. The client reports the open
 transaction's size, and refuses a write beyond 2 GiB. Blocking that write could never end, and spilling would give a worker a disk. The limit is high since a job that
 meets it fails, where it might have had the memory.

@@ -28,7 +28,7 @@ const MOST_INPUTS_PER_COMMIT: u64 = 200;
 const BETWEEN_COMMITS: Duration = Duration::from_millis(50);
 /// Far less than the state, so that most reads go to a node.
 const CACHE_BYTES: u64 = 128 << 10;
-/// The one `Corrupt` error that a fault may cause: see docs/rust-client.md.
+/// The one `Corrupt` error that a fault may cause: see docs/reference/rust-client.md.
 const SLOW_REPLAY: &str = "has taken longer than its log keeps deletes";
 
 #[derive(Clone, Copy, Debug)]

@@ -10,7 +10,7 @@ import org.apache.flink.configuration.ConfigOption;
 import org.apache.flink.configuration.ConfigOptions;
 import org.apache.flink.configuration.MemorySize;
 
-/** The backend's settings in Flink's configuration. docs/flink.md describes them. */
+/** The backend's settings in Flink's configuration. docs/reference/flink.md describes them. */
 public final class TidemarkOptions {
   /** Where operators of the synchronous state API keep their state. */
   public enum SyncState {
