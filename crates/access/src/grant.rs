@@ -15,7 +15,7 @@ pub enum Right {
     Read,
     /// Also own tasks: open, and so fence, and write.
     Write,
-    /// Also drop, verify, and release any snapshot. For all jobs, also drain a node, limit its compactions and raise the format.
+    /// Also drop, verify, and release any snapshot. For all jobs, also drain a node and limit its compactions.
     Admin,
     /// See status and metrics, but no row.
     Monitor,
