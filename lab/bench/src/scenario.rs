@@ -39,6 +39,7 @@ const BUILT_IN: &[(&str, &str)] = &[
     ("overload", include_str!("../scenarios/overload.toml")),
     ("overload-with-standbys", include_str!("../scenarios/overload-with-standbys.toml")),
     ("terabyte", include_str!("../scenarios/terabyte.toml")),
+    ("terabyte-peak", include_str!("../scenarios/terabyte-peak.toml")),
     ("demo", include_str!("../scenarios/demo.toml")),
 ];
 

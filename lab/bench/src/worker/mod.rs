@@ -72,7 +72,6 @@ pub async fn work(address: &str) -> Result<()> {
         barrier,
         inputs,
         preloading: RefCell::default(),
-        preload_turn: Cell::new(Instant::now()),
         ticks: Ticks::new(shared.clone()),
         shared,
     });
@@ -98,8 +97,6 @@ struct Worker {
     inputs: Vec<Input>,
     /// The tasks whose preload has begun here.
     preloading: RefCell<BTreeSet<u32>>,
-    /// When the next transaction of a paced preload may begin.
-    preload_turn: Cell<Instant>,
 }
 
 impl Worker {
@@ -173,8 +170,9 @@ impl Worker {
             }
             let idle_age = run_config.workload.retention / IDLE_FLUSHES;
             let flush_age = if is_idle { idle_age } else { run_config.flush_age };
+            let next_turn = Cell::new(Instant::now());
             Preload::resume(input, state, flush_age, position, async |count| {
-                self.pace_preload(count).await
+                self.pace_preload(input, &next_turn, count).await
             })
             .await?;
             position = input.window();
@@ -195,13 +193,14 @@ impl Worker {
         outcome
     }
 
-    /// Waits for the turn of so many cards or payments.
-    async fn pace_preload(&self, count: usize) {
-        let workers = &self.shared.run_config.workers;
-        let Some(per_s) = workers.preload_per_s else { return };
-        let turn = self.preload_turn.get().max(Instant::now());
-        let takes_s = count as f64 * f64::from(workers.count) / per_s.get() as f64;
-        self.preload_turn.set(turn + Duration::from_secs_f64(takes_s));
+    /// Waits for the turn of so many cards or payments. A task's pace goes by its size, so that all
+    /// end together.
+    async fn pace_preload(&self, input: &Input, next_turn: &Cell<Instant>, count: usize) {
+        let Some(per_s) = self.shared.run_config.workers.preload_per_s else { return };
+        let size = |input: &Input| (u64::from(input.cards()) + input.window()) as f64;
+        let share = size(input) / self.inputs.iter().map(size).sum::<f64>();
+        let turn = next_turn.get().max(Instant::now());
+        next_turn.set(turn + Duration::from_secs_f64(count as f64 / (share * per_s.get() as f64)));
         sleep_until(turn).await;
     }
 
