@@ -31,6 +31,8 @@ async fn main() -> anyhow::Result<()> {
             task.commit(payment + 1).await?;
         }
     }
+    // The commits are safe in the log. This brings the store up to date too, for other readers.
+    task.flush().await?;
     for row in task.range(COUNTS, Range::all()).await? {
         println!("{}: {}", str::from_utf8(&row.key)?, str::from_utf8(&row.value)?);
     }
