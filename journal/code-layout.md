@@ -53,4 +53,6 @@ In the first table only the column "before" was on ext4.
 - **GNU's `strip` breaks the binary.** `--use-gnu-stack` avoids that by giving up the header that makes stacks not executable, so the scripts strip with LLVM's tool.
 - BOLT takes the module `warm` in a symbol's name for a part of a split function, and stops. The script renames those symbols.
 - Only Rust, jemalloc and lz4 are moved. The TLS libraries' assembly has data among its code.
-- It was run only on Linux for x86-64, and other machines skip the step. With the feature `kafka` it was tried on a debug build, which then served a checked run with TLS. No Kafka command was run from that.
+- It was run only on Linux for x86-64, and other machines skip the step. With the feature `kafka` it was tried on a debug build, which then served a checked run with TLS.
+- **The release and the image,** once each, on a debug build with `kafka` in place of the optimized one. Only the nodes carried BOLT's counters, and another build drove them, as in the Dockerfile. Both nodes wrote their counts.
+  `scripts/release` stripped and packed the laid-out binary, and its demo passed. The packed binary then ran `scripts/kafka-example`, with its `import` and `verify`, and `scripts/flink-example`. No Docker engine was at hand, so the image itself is still unbuilt.
