@@ -11,6 +11,7 @@ public class Prefix implements Comparable<Prefix> {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+  private static final long EACH_BYTE = 0x0101010101010101L;
 
   public final byte[] key;
   public final int length;
@@ -26,8 +27,14 @@ public class Prefix implements Comparable<Prefix> {
       mixed = (mixed ^ (long) WORDS.get(key, at)) * GOLDEN_RATIO;
       mixed ^= mixed >>> 32;
     }
-    for (; at < length; at++) {
-      mixed = (mixed ^ (key[at] & 0xff)) * GOLDEN_RATIO;
+    if (0 < at && at < length) {
+      // The last word overlaps the one before.
+      mixed = (mixed ^ (long) WORDS.get(key, length - Long.BYTES)) * GOLDEN_RATIO;
+      mixed ^= mixed >>> 32;
+    } else {
+      for (; at < length; at++) {
+        mixed = (mixed ^ (key[at] & 0xff)) * GOLDEN_RATIO;
+      }
     }
     hash = (int) (mixed * GOLDEN_RATIO >>> 32);
   }
@@ -51,12 +58,33 @@ public class Prefix implements Comparable<Prefix> {
 
   /** How many bytes {@code key} has up to and with the first 00 01. 0 if it has none. */
   public static int closedLength(byte[] key) {
-    for (int at = 1; at < key.length; at++) {
-      if (key[at] == 1 && key[at - 1] == 0) {
-        return at + 1;
+    int second = afterZero(key, 0, key.length, 1, 1);
+    return second == key.length ? 0 : second + 1;
+  }
+
+  /** The index of the first {@code one} or {@code other} that follows a 00, or else {@code to}. */
+  public static int afterZero(byte[] bytes, int from, int to, int one, int other) {
+    int at = from + 1;
+    // Eight pairs at once.
+    for (; at + Long.BYTES <= to; at += Long.BYTES) {
+      long before = (long) WORDS.get(bytes, at - 1);
+      long word = (long) WORDS.get(bytes, at);
+      long found =
+          zeroBytes(before | (word ^ one * EACH_BYTE))
+              | zeroBytes(before | (word ^ other * EACH_BYTE));
+      if (found != 0) {
+        return at + Long.numberOfTrailingZeros(found) / Byte.SIZE;
       }
     }
-    return 0;
+    while (at < to && !((bytes[at] == one || bytes[at] == other) && bytes[at - 1] == 0)) {
+      at++;
+    }
+    return Math.min(at, to);
+  }
+
+  /** Its lowest bit that is set lies in the lowest byte of {@code word} that is 0. */
+  private static long zeroBytes(long word) {
+    return (word - EACH_BYTE) & ~word & (EACH_BYTE << (Byte.SIZE - 1));
   }
 
   /** Whether longer keys can have this prefix, if it was made by {@link #escaped}. */

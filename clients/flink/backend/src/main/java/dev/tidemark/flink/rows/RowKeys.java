@@ -140,30 +140,27 @@ public final class RowKeys {
 
   private static byte[] closed(
       byte[] start, byte[] bytes, int from, int to, int markBytes, int stateId) {
-    int length = start.length + to - from + markBytes + ENDING_BYTES;
-    for (int at = from + 1; at < to; at++) {
-      length += escapes(bytes[at - 1], bytes[at]);
+    int escapes = 0;
+    for (int at = from; (at = nextEscape(bytes, at, to)) < to; ) {
+      escapes++;
     }
-    var key = Arrays.copyOf(start, length);
-    int next = start.length;
-    byte before = -1;
-    for (int at = from; at < to; before = bytes[at++]) {
-      key[next] = ESCAPE;
-      next += escapes(before, bytes[at]);
-      key[next++] = bytes[at];
+    var key = Arrays.copyOf(start, start.length + to - from + escapes + markBytes + ENDING_BYTES);
+    var out = ByteBuffer.wrap(key).position(start.length);
+    for (int end; escapes-- > 0; from = end) {
+      end = nextEscape(bytes, from, to);
+      out.put(bytes, from, end - from).put(ESCAPE);
     }
-    var ending = ByteBuffer.wrap(key).position(next);
+    out.put(bytes, from, to - from);
     if (markBytes > 0) {
-      ending.putShort((short) (stateId | MARK_BITS));
+      out.putShort((short) (stateId | MARK_BITS));
     }
-    ending.putShort(CLOSE).putInt(stateId);
+    out.putShort(CLOSE).putInt(stateId);
     return key;
   }
 
-  /** 1 for 00 01 and 00 02, or else 0. It has no branch, since numbers' zeros come at random. */
-  private static int escapes(byte before, byte next) {
-    int pair = (before & 0xff) << Byte.SIZE | next & 0xff;
-    return (pair - ESCAPE - 1 & -pair) >>> Integer.SIZE - 1;
+  /** The index of the first 01 or 02 that follows a 00 from there on, or else {@code to}. */
+  private static int nextEscape(byte[] bytes, int from, int to) {
+    return Prefix.afterZero(bytes, from, to, CLOSE, ESCAPE);
   }
 
   /** Where a list's offset, a map's key or a timer starts. For a value, the key's length. */

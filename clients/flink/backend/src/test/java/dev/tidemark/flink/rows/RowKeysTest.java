@@ -1,5 +1,6 @@
 package dev.tidemark.flink.rows;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -48,7 +49,7 @@ class RowKeysTest {
   void anyBytesComeBackAndOnlyTheirEndClosesAPrefix() {
     var random = new Random(1);
     for (int round = 0; round < 20_000; round++) {
-      var bytes = new byte[random.nextInt(8)];
+      var bytes = new byte[random.nextInt(round % 2 == 0 ? 8 : 40)];
       for (int at = 0; at < bytes.length; at++) {
         bytes[at] = (byte) (random.nextInt(5) - 1);
       }
@@ -57,6 +58,8 @@ class RowKeysTest {
       var value = RowKeys.prefix(keyGroup, id, Shape.VALUE, bytes, 0, bytes.length);
       assertEquals(value.length, RowKeys.suffixStart(value));
       assertArrayEquals(bytes, RowKeys.keyAndNamespace(value, Shape.VALUE));
+      var escaped = new String(bytes, ISO_8859_1).replaceAll("\0(?=[\1\2])", "\0\2");
+      assertEquals(escaped, new String(value, 2, value.length - 8, ISO_8859_1));
       var prefix = RowKeys.prefix(keyGroup, id, Shape.MAP, bytes, 0, bytes.length);
       var entry = RowKeys.withSuffix(prefix, bytes, 0, bytes.length);
       assertEquals(prefix.length, RowKeys.suffixStart(entry));
