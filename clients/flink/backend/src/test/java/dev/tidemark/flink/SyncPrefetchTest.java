@@ -9,6 +9,7 @@ import dev.tidemark.flink.prefetch.Prefetcher;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -121,9 +122,13 @@ class SyncPrefetchTest implements FlushesReleases {
   }
 
   private void assertFewReadsHaveWaited(JobID job) {
+    assertFewReadsHaveWaited(job, KEYS / 2);
+  }
+
+  private void assertFewReadsHaveWaited(JobID job, long limit) {
     var gauge = (Gauge<?>) metrics.findMetric(job, "nodeRequests").orElseThrow();
     assertTrue((long) gauge.getValue() > 0, "its state has fitted its memory");
-    assertTrue((long) gauge.getValue() < KEYS / 2, gauge.getValue() + " reads have waited");
+    assertTrue((long) gauge.getValue() < limit, gauge.getValue() + " reads have waited");
   }
 
   @ParameterizedTest
@@ -147,6 +152,33 @@ class SyncPrefetchTest implements FlushesReleases {
     var result = flink.executeJobBlocking(env.getStreamGraph().getJobGraph());
     assertEquals(KEYS, result.<Long>getAccumulatorResult("found"));
     assertFewReadsHaveWaited(result.getJobID());
+  }
+
+  @Test
+  void norDoThoseOfAValueInPieces() throws Exception {
+    int keys = 1000;
+    var env = new StreamExecutionEnvironment(newJob()).setParallelism(1);
+    env.fromSequence(0, 4 * keys - 1)
+        .map(number -> "%0500d".formatted(number % keys), Types.STRING)
+        .keyBy(event -> key(Long.parseLong(event)), Types.LONG)
+        .filter(new CountsInALargeValue())
+        .sinkTo(new DiscardingSink<>());
+    var result = flink.executeJobBlocking(env.getStreamGraph().getJobGraph());
+    assertEquals((0 + 1 + 2 + 3L) * keys, result.<Long>getAccumulatorResult("found"));
+    assertFewReadsHaveWaited(result.getJobID(), keys);
+  }
+
+  private static final class CountsInALargeValue extends RichFilterFunction<String> {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public boolean filter(String event) throws Exception {
+      var state = getRuntimeContext().getState(new ValueStateDescriptor<>("large", byte[].class));
+      var value = Objects.requireNonNullElseGet(state.value(), () -> new byte[70_000]);
+      getRuntimeContext().getLongCounter("found").add(value[value.length - 1]++);
+      state.update(value);
+      return false;
+    }
   }
 
   @Test

@@ -32,11 +32,20 @@ public final class CachedRows {
   /** The most rows that are prefetched of all a key's namespaces. */
   private static final int MAX_KEY_ROWS = 64;
 
+  /** A larger value takes longer to send than a round trip does. */
+  private static final int MAX_PREFETCHED_PIECES = 32;
+
+  /** Pieces are prefetched without their head while one loaded value in this many has them. */
+  private static final int VALUES_PER_CUT_VALUE = 16;
+
   final RemoteRows remote;
   final Payoff payoff;
   private final WriteBackCache cache;
   private final LongAdder hits;
   private final Map<CacheKey, Slot> slots = new HashMap<>();
+
+  /** How many whole values have been loaded since one in pieces, of states that have had those. */
+  private long wholeValues;
 
   public CachedRows(Partition partition, WriteBackCache cache, Consumer<Throwable> failSubtask) {
     remote = new RemoteRows(partition, cache.statesWithPieces, failSubtask);
@@ -96,6 +105,9 @@ public final class CachedRows {
       if (row != null) {
         var slot = slot(key, ValueSlot::new);
         slot.learn(row.value);
+        if (mayHavePieces(key.bytes)) {
+          wholeValues = LargeValues.piecesFor(key.bytes, row.value) > 0 ? 0 : wholeValues + 1;
+        }
         cache.settle(slot);
       }
       return row;
@@ -347,13 +359,27 @@ public final class CachedRows {
         }
       }
       var known = wanted.isEmpty() ? new Row[0] : remote.partition.prefetchAll(wanted);
+      var pieces = new ArrayList<Wanted>(0);
       for (int at = 0; at < known.length; at++) {
         if (known[at] != null && LargeValues.piecesOf(known[at].value) == 0) {
           learn(lacking.get(at), known[at].value);
+        } else if (isLikelyCut(lacking.get(at), known[at])) {
+          var prefix = RowKeys.piecesPrefix(lacking.get(at).prefix().bytes);
+          pieces.add(Wanted.firstRows(prefix, MAX_PREFETCHED_PIECES));
         }
+      }
+      if (!pieces.isEmpty()) {
+        remote.partition.prefetchAll(pieces);
       }
       cache.makeRoom();
     }
+  }
+
+  /** The {@code head} is null if it has yet to arrive. */
+  private boolean isLikelyCut(Hint hint, Row head) {
+    return hint.kind() == Hint.Kind.VALUE
+        && (head != null
+            || (wholeValues < VALUES_PER_CUT_VALUE && mayHavePieces(hint.prefix().bytes)));
   }
 
   /** What is cached is about to be read, so it must not be the next to go. */

@@ -146,7 +146,7 @@ public final class Prefetcher<K> {
     }
     boolean hasLookedAhead = false;
     for (var input : inputs) {
-      if (input.hasUnseen() && (takesWholeKeys || !wanted.isEmpty())) {
+      if (input.isDue() && (takesWholeKeys || !wanted.isEmpty())) {
         lookAhead(input, current);
         hasLookedAhead = true;
       }

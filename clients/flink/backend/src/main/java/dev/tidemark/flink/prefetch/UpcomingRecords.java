@@ -75,6 +75,9 @@ final class UpcomingRecords<K> {
   /** The records that start before this have been taken. */
   private int seenUntil;
 
+  /** More are taken once the task has come this far. */
+  private int dueAt;
+
   private UpcomingRecords(int index, Object processor, KeySelector<Object, K> selector) {
     this.index = index;
     this.processor = processor;
@@ -106,8 +109,8 @@ final class UpcomingRecords<K> {
         .toList();
   }
 
-  /** Looks where the task is. Returns whether the next record is in the buffer, and is new. */
-  boolean hasUnseen() {
+  /** Looks where the task is. Returns whether it is time to {@link #take} more records. */
+  boolean isDue() {
     currentStart = -1;
     var reader = reader();
     if (reader == null) {
@@ -118,12 +121,13 @@ final class UpcomingRecords<K> {
     if (at < position || SEGMENT.get(buffer) != segment || (int) LIMIT.get(buffer) != limit) {
       segment = (MemorySegment) SEGMENT.get(buffer);
       limit = (int) LIMIT.get(buffer);
-      seenUntil = at;
+      seenUntil = dueAt = at;
     } else if (position + Integer.BYTES < at) {
       currentStart = position;
     }
     position = at;
-    return seenUntil <= at && at < limit;
+    seenUntil = Math.max(seenUntil, at);
+    return dueAt <= at && seenUntil < limit;
   }
 
   /** The record that is being processed, as of the last look. Null if it is not known. */
@@ -158,20 +162,24 @@ final class UpcomingRecords<K> {
   }
 
   /**
-   * Gives the keys and the bytes of the next records, {@code most} at most. Each record starts with
-   * its length. A selector may reuse its key's object.
+   * Gives the keys and the bytes of new records, up to {@code reach} ahead of the task. More are
+   * due when the task is half way, so that their rows arrive meanwhile. Each record starts with its
+   * length. A selector may reuse its key's object.
    */
   @SuppressWarnings("unchecked")
-  void take(long most, BiConsumer<K, byte[]> records) {
+  void take(long reach, BiConsumer<K, byte[]> records) {
     if (serializer == null) {
       var own = (TypeSerializer<Object>) SERIALIZER.get(INPUT.get(processor));
       serializer = new StreamElementSerializer<>(own.duplicate());
     }
-    var bytes = new byte[limit - position];
-    segment.get(position, bytes);
+    int start = seenUntil;
+    var bytes = new byte[limit - start];
+    segment.get(start, bytes);
+    long half = (reach + 1) / 2;
     var in = new DataInputDeserializer(bytes);
     try {
-      for (; most > 0; most--) {
+      for (long left = start == position ? 2 * half : half; left > 0; left--) {
+        dueAt = left == half ? start + in.getPosition() : dueAt;
         if (in.available() < Integer.BYTES || in.readInt() > in.available()) {
           seenUntil = limit;
           return;
@@ -188,7 +196,7 @@ final class UpcomingRecords<K> {
       seenUntil = limit;
       return;
     }
-    seenUntil = position + in.getPosition();
+    seenUntil = start + in.getPosition();
   }
 
   private static Class<?> recoveryClass(String name) {
