@@ -4,8 +4,9 @@ import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
- * How far ahead of the task one input partition has been prefetched. If the rows of a whole poll
- * would evict each other, the window takes only its first records, and slides on as the task reads.
+ * How far ahead of the task one input partition has been prefetched. It slides on as the task
+ * reads, and stops behind the last polled record. So rows are not evicted before their reads, even
+ * if a poll's are too many, or its records wait for a join's other input.
  */
 final class PrefetchWindow {
   /** The offset behind the last record that was prefetched. */
@@ -30,19 +31,19 @@ final class PrefetchWindow {
   /** Those of {@code records} to prefetch, which start with the one in hand or with a poll. */
   List<ConsumerRecord<byte[], byte[]>> start(
       List<ConsumerRecord<byte[], byte[]>> records, int reach) {
-    return take(records, reach, reach, records.size() > reach);
+    return take(records, reach, reach);
   }
 
   /** The same for the records from {@link #end} on. Those of a later poll may follow them. */
   List<ConsumerRecord<byte[], byte[]>> slide(
       List<ConsumerRecord<byte[], byte[]>> records, int reach) {
-    return take(records, reach / 2, reach, !records.isEmpty());
+    return take(records, reach / 2, reach);
   }
 
   private List<ConsumerRecord<byte[], byte[]>> take(
-      List<ConsumerRecord<byte[], byte[]>> records, int most, int reach, boolean goesOn) {
+      List<ConsumerRecord<byte[], byte[]>> records, int most, int reach) {
     int count = Math.min(most, records.size());
-    trigger = goesOn ? records.get(Math.max(0, count - reach / 2)).offset() : Long.MAX_VALUE;
+    trigger = count > 0 ? records.get(Math.max(0, count - reach / 2)).offset() : Long.MAX_VALUE;
     end = count > 0 ? records.get(count - 1).offset() + 1 : end;
     return records.subList(0, count);
   }

@@ -93,6 +93,9 @@ public final class Prefetcher {
       if (!waited && window.isDue(input.offset())) {
         long from = Math.max(window.end(), input.offset());
         prefetch(window.slide(thread.polls.since(source, from), reach(source)));
+        if (!window.isSliding()) {
+          thread.peek();
+        }
       } else if (!waited && ThreadLocalRandom.current().nextInt(READS_PER_SAMPLE) == 0) {
         // At random, since a record's reads come in a fixed order.
         inputFromNow().stream().limit(1).forEach(record -> covering(record, key));
@@ -296,11 +299,7 @@ public final class Prefetcher {
 
   /** For records of one partition that the next poll is likely to begin with. */
   void peeked(List<ConsumerRecord<byte[], byte[]>> records) {
-    var window = windows.get(source(records.get(0)));
-    // A window that slides has no room for more.
-    if (window == null || !window.isSliding()) {
-      prefetch(records);
-    }
+    prefetch(records.subList(0, Math.min(records.size(), reach(source(records.get(0))) / 2)));
   }
 
   /** Drops all rules if too few prefetched keys are read, as behind a selective filter. */

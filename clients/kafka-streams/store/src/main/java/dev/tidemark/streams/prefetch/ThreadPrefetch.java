@@ -51,6 +51,9 @@ public final class ThreadPrefetch implements ThreadListener {
   /** Null until it is first needed. */
   private Optional<FetchedRecords> fetched;
 
+  /** It is done once for each poll. */
+  private int recordsToPeek;
+
   private long quietUntil = System.nanoTime();
 
   public ThreadPrefetch(WorkerPrefetch worker) {
@@ -99,9 +102,9 @@ public final class ThreadPrefetch implements ThreadListener {
       store.keys.polled(records);
       store.scans.polled(records);
     }
-    if (records.count() >= MIN_POLL_TO_PEEK && stores.stream().anyMatch(OfStore::hasRules)) {
-      peek(records.count() / PEEKED_SHARE);
-    }
+    boolean peeks =
+        records.count() >= MIN_POLL_TO_PEEK && stores.stream().anyMatch(OfStore::hasRules);
+    recordsToPeek = peeks ? records.count() / PEEKED_SHARE : 0;
     if (worker.settings().rehearsed() != null) {
       // A copy's buffer is Streams' own, which the copy does not run.
       var owned = stores.stream().map(OfStore::ownership);
@@ -109,8 +112,16 @@ public final class ThreadPrefetch implements ThreadListener {
     }
   }
 
-  /** The first rows of the next poll are then there as it begins, and the rest come behind them. */
-  private void peek(int count) {
+  /**
+   * A window has come to the last polled record. The first rows of the next poll are then there as
+   * it begins, and the rest come behind them.
+   */
+  void peek() {
+    int count = recordsToPeek;
+    if (count == 0) {
+      return;
+    }
+    recordsToPeek = 0;
     if (fetched == null) {
       fetched = FetchedRecords.of(stores.get(0).ownership.threadContext.consumer);
     }
