@@ -95,9 +95,20 @@ pub(crate) const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 /// For each call of `drain`. It gives up once no node has answered for this long.
 pub(crate) const DRAIN_CALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// Tasks or partitions that `position` and `upgrade` work on at once.
+/// Tasks or partitions that `position` and `upgrade` work on at once, or `verify` asks the log about.
 #[cfg(any(feature = "kafka", feature = "lab"))]
 pub(crate) const MAX_CONCURRENT_TASKS: usize = 32;
+/// Partitions that `verify` checks at once by default, by their size. A node checks 64.
+#[cfg(any(feature = "kafka", feature = "lab"))]
+pub(crate) const LEAST_CONCURRENT_VERIFIES: u64 = 4;
+#[cfg(any(feature = "kafka", feature = "lab"))]
+pub(crate) const MOST_CONCURRENT_VERIFIES: u64 = 64;
+/// What a key takes in its comparison, against the smallest rows in a file.
+#[cfg(any(feature = "kafka", feature = "lab"))]
+pub(crate) const VERIFY_MEMORY_PER_STORED_BYTE: u64 = 8;
+/// Partitions that `verify` looks for at once. Each takes a GET, and a changelog may be of four kinds of store.
+#[cfg(feature = "kafka")]
+pub(crate) const MAX_CONCURRENT_DESCRIBES: usize = 256;
 /// Partitions that `drop` drops at once.
 pub(crate) const MAX_CONCURRENT_DROPS: usize = 32;
 /// A snapshot pauses a job for at most `--timeout` divided by this.

@@ -11,11 +11,15 @@ use tidemark_backup::Target;
 use tidemark_client::{Client, PartitionId, Verified};
 #[cfg(feature = "kafka")]
 use tidemark_kafka::StoreFormat;
+use tidemark_monitor::StoreSummary;
 use tidemark_protocol::{Name, wire};
 
 use super::{snapshot, stores};
 use crate::connect::{Log, LogArgs, NodeArgs};
 use crate::console_io::{Output, progress};
+use crate::constants::{
+    LEAST_CONCURRENT_VERIFIES, MOST_CONCURRENT_VERIFIES, VERIFY_MEMORY_PER_STORED_BYTE,
+};
 use crate::exit_code::{Exit, log_work_error};
 
 const NOT_STORED: &str = "it is not in the store";
@@ -36,9 +40,9 @@ pub struct Args {
     /// The memory for comparing. With less, the log is read more times
     #[arg(long, default_value = "1GiB", value_name = "SIZE")]
     memory: ByteSize,
-    /// How many partitions to check at once
-    #[arg(long, default_value = "4", value_name = "N")]
-    parallel: NonZeroUsize,
+    /// How many partitions to check at once [default: 4, or up to 64 if they fit the memory]
+    #[arg(long, value_name = "N")]
+    parallel: Option<NonZeroUsize>,
     #[command(flatten)]
     nodes: NodeArgs,
 }
@@ -48,13 +52,16 @@ pub async fn run(
     Args { job, only, output, log, memory, parallel, nodes }: Args,
 ) -> anyhow::Result<ExitCode> {
     let (client, log) = (nodes.client()?, log.connect_if_named()?);
+    // Listed first: a partition that is made meanwhile then has its changelog in the later answer.
+    let stores = stores::list(&nodes, Some(&job), None).await?;
+    let parallel = parallel.map_or_else(|| fitting(&stores, memory), NonZeroUsize::get);
     let Partitions { paired, unpaired, without_log, only_stored, only_snapshots } =
-        partitions(&client, &nodes, log.as_ref(), &job, &only).await?;
+        partitions(&client, &nodes, log.as_ref(), &job, &stores, &only).await?;
     let log = || log.as_ref().expect("only a log pairs a partition").changelog();
-    let memory_bytes = memory.as_u64() / paired.len().clamp(1, parallel.get()) as u64;
+    let memory_bytes = memory.as_u64() / paired.len().clamp(1, parallel) as u64;
     let mut outcomes = stream::iter(&paired)
         .map(async |partition| (partition, client.verify(partition, log(), memory_bytes).await))
-        .buffered(parallel.get());
+        .buffered(parallel);
     let (mut agreed, mut uncompared, mut failures) = (0, unpaired.len(), Vec::new());
     let bar = progress("verifying", Some(paired.len() as u64));
     while let Some((partition, outcome)) = outcomes.next().await {
@@ -101,6 +108,14 @@ pub async fn run(
     Ok(worst.or((uncompared > 0).then_some(Exit::Uncompared)).map_or(ExitCode::SUCCESS, Into::into))
 }
 
+/// How many partitions to check at once. A small one mostly waits for object storage. A large one needs
+/// memory, or its log is read more times.
+fn fitting(stores: &[StoreSummary], memory: ByteSize) -> usize {
+    let largest = stores.iter().map(|it| it.stored_bytes / it.tasks.len().max(1) as u64).max();
+    let needed = largest.unwrap_or(0).saturating_mul(VERIFY_MEMORY_PER_STORED_BYTE).max(1);
+    (memory.as_u64() / needed).clamp(LEAST_CONCURRENT_VERIFIES, MOST_CONCURRENT_VERIFIES) as usize
+}
+
 /// Why only the files of a partition are checked.
 #[derive(Clone, Copy)]
 enum Files {
@@ -116,7 +131,7 @@ async fn verify_files(
     client: &Client,
     partitions: &[PartitionId],
     why: Files,
-    parallel: NonZeroUsize,
+    parallel: usize,
     output: Output,
 ) -> anyhow::Result<Vec<anyhow::Error>> {
     // An idle primary does not know that an operator has put another manifest back.
@@ -127,7 +142,7 @@ async fn verify_files(
             .map(move |it| (partition, it))
     };
     let (mut outcomes, mut failures) =
-        (stream::iter(partitions).map(verify).buffered(parallel.get()), Vec::new());
+        (stream::iter(partitions).map(verify).buffered(parallel), Vec::new());
     while let Some((partition, outcome)) = outcomes.next().await {
         let (mut facts, line) = match outcome {
             Ok(wire::Verified { files, bytes }) => {
@@ -182,11 +197,11 @@ async fn partitions(
     nodes: &NodeArgs,
     log: Option<&Log>,
     job: &Name,
+    stores: &[StoreSummary],
     only: &[Name],
 ) -> anyhow::Result<Partitions> {
-    // Listed first: a partition that is made meanwhile then has its changelog in the later answer.
     let (mut stored, mut without_log) = (Vec::new(), BTreeSet::new());
-    for store in stores::list(nodes, Some(job), None).await? {
+    for store in stores {
         stored.extend(store.partitions()?);
         if store.without_log {
             without_log.extend(store.partitions()?);
@@ -258,11 +273,18 @@ async fn partitions_in_kafka(
     log: &tidemark_kafka::KafkaLog,
     candidates: Vec<PartitionId>,
 ) -> anyhow::Result<Partitions> {
+    use futures::TryStreamExt;
     use tidemark_client::{Changelog, Error, Offset};
+
+    use crate::constants::{MAX_CONCURRENT_DESCRIBES, MAX_CONCURRENT_TASKS};
+
     let (mut found, mut absent) = (Partitions::default(), Vec::new());
-    for partition in candidates {
+    let mut described = stream::iter(candidates)
+        .map(async |partition| (client.describe_for_drop(&partition).await, partition))
+        .buffered(MAX_CONCURRENT_DESCRIBES);
+    while let Some((description, partition)) = described.next().await {
         // One that is corrupt or too large to load is checked too, and so its error is shown.
-        match client.describe_for_drop(&partition).await {
+        match description {
             Ok(store) if !store.exists && !store.has_predecessor => absent.push(partition),
             Ok(_) | Err(Error::Corrupt(_)) => found.paired.push(partition),
             Err(error) => return Err(error.into()),
@@ -270,7 +292,7 @@ async fn partitions_in_kafka(
     }
     let moved: BTreeSet<_> = found.paired.iter().map(|partition| &partition.store).collect();
     let moved_topics = BTreeSet::from_iter(moved.iter().copied().map(StoreFormat::name_in_any_job));
-    let mut unmoved = BTreeSet::new();
+    let (mut unmoved, mut lacking) = (BTreeSet::new(), Vec::new());
     for partition in &absent {
         let name = StoreFormat::name_in_any_job(&partition.store);
         let why = if moved.contains(&partition.store) {
@@ -281,10 +303,14 @@ async fn partitions_in_kafka(
         } else {
             continue;
         };
-        if log.extent(partition).await?.end > Offset::ZERO {
-            found.unpaired.push((partition.clone(), why));
-        }
+        lacking.push((partition.clone(), why));
     }
+    let if_logged = async |(partition, why)| {
+        let extent = log.extent(&partition).await;
+        extent.map(|it| (it.end > Offset::ZERO).then_some((partition, why)))
+    };
+    let logged = stream::iter(lacking).map(if_logged).buffered(MAX_CONCURRENT_TASKS);
+    found.unpaired = logged.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
     Ok(found)
 }
 
