@@ -79,8 +79,7 @@ pub(crate) const MAX_IMPORT_FAILURES: u32 = 3;
 
 /// Input positions that a named snapshot reads at once. Each may take a consumer.
 pub(crate) const MAX_CONCURRENT_POSITION_READS: usize = 64;
-/// A clone or an export commits after this many bytes of one partition's rows, or this many rows. A producer's queue has
-/// room for 100,000.
+/// A clone or an export commits after this many bytes of one partition's rows, or this many rows.
 pub(crate) const ROW_BATCH_BYTES: usize = 8 << 20;
 pub(crate) const ROW_BATCH_ROWS: usize = 50_000;
 /// Kafka must keep an export's records for this long, or for a tenth of the topic's retention if that is less.
@@ -101,9 +100,11 @@ pub(crate) const MAX_IN_FLIGHT_BYTES: usize = 1 << 30;
 
 /// The producers of a split. A command that goes on with another's work must have the same number.
 pub(crate) const SPLIT_COPIERS: usize = 16;
-/// Each reads this many changelog partitions for one transaction, and this much of each.
-pub(crate) const SPLIT_READS_PER_COPIER: usize = 4;
-pub(crate) const SPLIT_READ_BYTES: usize = 1 << 20;
+/// Each reads changelogs for one transaction until it has this many bytes, or has read this many partitions.
+pub(crate) const SPLIT_READ_BYTES: usize = 2 << 20;
+pub(crate) const SPLIT_STEPS_PER_COMMIT: usize = 128;
+/// A copier goes on with its next parent while the children of earlier ones are filled, up to this many parents in all.
+pub(crate) const SPLIT_PARENTS_AT_ONCE: usize = 2;
 /// So many rows of each partition are held against their rule before anything is made. A wrong rule fits one row
 /// by chance at most every other time, but a key may have many windows.
 pub(crate) const SPLIT_SAMPLE_ROWS: usize = 1000;

@@ -12,7 +12,7 @@ use tidemark_client::LogError;
 
 use crate::KafkaLog;
 use crate::clone::topics::PlainRecord;
-use crate::connection::blocking_calls::{Disposable, invalid, log_error};
+use crate::connection::blocking_calls::{Disposable, invalid, log_error, until_delivered};
 use crate::log::kafka_log::Topic;
 use crate::positions::producer::batch_bytes;
 
@@ -72,7 +72,10 @@ impl CloneProducer {
     /// Waits until its queue is empty.
     pub(crate) async fn flush(&self) -> Result<(), LogError> {
         let producer = self.producer().clone();
-        self.log.call(move |it| producer.flush(it.config.timeout).map_err(log_error)).await
+        let in_flight = move || producer.in_flight_count();
+        self.log
+            .call(move |it| until_delivered(in_flight, it.config.timeout).map_err(log_error))
+            .await
     }
 
     pub(crate) async fn abort(&self) -> Result<(), LogError> {
@@ -84,6 +87,7 @@ impl CloneProducer {
 
     /// Fails unless every record was written.
     pub(crate) async fn commit(&self) -> Result<(), LogError> {
+        self.flush().await?;
         let producer = self.producer().clone();
         self.log
             .call(move |it| producer.commit_transaction(it.config.timeout).map_err(log_error))

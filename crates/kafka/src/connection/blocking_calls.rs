@@ -15,7 +15,7 @@ use tidemark_client::LogError;
 use tokio::sync::oneshot;
 
 use crate::KafkaConfig;
-use crate::constants::{CALL_GRACE, CALL_RETRY_DELAY, CLOSE_TIMEOUT};
+use crate::constants::{CALL_GRACE, CALL_RETRY_DELAY, CLOSE_TIMEOUT, PRODUCER_POLL_INTERVAL};
 
 pub(crate) fn invalid(error: impl ToString) -> LogError {
     LogError::Invalid(error.to_string())
@@ -103,6 +103,21 @@ pub(crate) async fn retry_async<T, F: Future<Output = Result<T, LogError>>>(
             outcome => return outcome,
         }
     }
+}
+
+/// Waits until a producer has no records or events `in_flight`. The wrapper's flush sleeps 100 ms at a time.
+pub(crate) fn until_delivered(
+    in_flight: impl Fn() -> i32,
+    timeout: Duration,
+) -> Result<(), KafkaError> {
+    let since = Instant::now();
+    while in_flight() > 0 {
+        if since.elapsed() >= timeout {
+            return Err(KafkaError::Flush(RDKafkaErrorCode::OperationTimedOut));
+        }
+        sleep(PRODUCER_POLL_INTERVAL);
+    }
+    Ok(())
 }
 
 /// Waits for a call of Kafka's client that was given `timeout`, whether or not it keeps to that.

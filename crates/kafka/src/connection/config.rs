@@ -208,7 +208,10 @@ impl KafkaConfig {
     ) -> Result<Disposable<FutureProducer>, LogError> {
         let fixed = [("transactional.id", transactional_id)];
         let batch_bytes = batch_bytes.to_string();
-        let defaults = [LARGEST_RECORD, ("compression.type", "lz4"), ("batch.size", &batch_bytes)];
+        // Its callers bound what they send, and a read of small records may give many.
+        let queue = ("queue.buffering.max.messages", "1000000");
+        let defaults =
+            [LARGEST_RECORD, queue, ("compression.type", "lz4"), ("batch.size", &batch_bytes)];
         self.layered(&defaults, &fixed).create().map(Disposable::new).map_err(refusal)
     }
 

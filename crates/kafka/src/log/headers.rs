@@ -45,14 +45,21 @@ pub(crate) fn is_late_mark(record: &Polled<'_>) -> bool {
 }
 
 impl Shared {
-    /// The mark that a clone's changelog starts with, given its first offset and its end.
-    pub(crate) fn clone_mark(
+    /// Whether a changelog with this first offset and end starts with a clone's mark. A replay asks after each
+    /// read, so a mark is fetched only once.
+    pub(crate) fn starts_with_mark(
         &self,
         topic: &Topic,
         index: u32,
         (start, end): (Offset, Offset),
-    ) -> Result<Option<Vec<u8>>, LogError> {
-        if start == KEPT_MARK { self.mark_at(topic, index, start, end) } else { Ok(None) }
+    ) -> Result<bool, LogError> {
+        if start != KEPT_MARK {
+            return Ok(false);
+        }
+        let is_known = self.marked.lock().contains(&(topic.id, index));
+        let is_marked = is_known || self.mark_at(topic, index, start, end)?.is_some();
+        self.marked.lock().extend(is_marked.then_some((topic.id, index)));
+        Ok(is_marked)
     }
 
     pub(crate) fn mark_at(

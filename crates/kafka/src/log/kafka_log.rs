@@ -1,6 +1,6 @@
 //! The topics of one Kafka cluster: their lookups, their bounds and their records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
@@ -56,6 +56,8 @@ pub(crate) struct Shared {
     pub(crate) clean_at: Mutex<BTreeMap<String, Instant>>,
     /// By job and store, as they were last described.
     topics: Mutex<BTreeMap<(Name, Name), Topic>>,
+    /// The partitions that were found to start with a clone's mark, by topic id and number.
+    pub(crate) marked: Mutex<BTreeSet<([u8; 16], u32)>>,
     pub(crate) position_reads: Semaphore,
     /// A consumer for each group whose offsets have been read or written.
     groups: Mutex<BTreeMap<String, Arc<Disposable<BaseConsumer>>>>,
@@ -191,7 +193,7 @@ impl Shared {
         // Streams itself restores from wherever its changelog starts. But a clone's first rows were never in it.
         let may_replay = start == Offset::ZERO
             || topic.format != StoreFormat::Plain
-                && self.clone_mark(&topic, partition.task.index, (start, end))?.is_none();
+                && !self.starts_with_mark(&topic, partition.task.index, (start, end))?;
         let id = ChangelogId::new(&topic.id).map_err(invalid)?;
         Ok(Extent { id, intact_from: start, replay_from: may_replay.then_some(start), end })
     }
@@ -355,6 +357,7 @@ impl KafkaLog {
             consumers: ConsumerPool::default(),
             clean_at: Mutex::default(),
             topics: Mutex::default(),
+            marked: Mutex::default(),
             position_reads: Semaphore::new(MAX_CONCURRENT_POSITION_READS),
             groups: Mutex::default(),
             uncommitted_consumer: Mutex::default(),

@@ -10,7 +10,9 @@ use tidemark_client::LogError;
 use tidemark_protocol::{Name, Offset, Records, Timestamp};
 
 use crate::KafkaLog;
-use crate::connection::blocking_calls::{Disposable, coded_error, invalid, log_error};
+use crate::connection::blocking_calls::{
+    Disposable, coded_error, invalid, log_error, until_delivered,
+};
 use crate::constants::{LAST_EVENT_TIMEOUT, PRODUCER_POLL_INTERVAL};
 use crate::log::headers::TIME_HEADER;
 use crate::log::kafka_log::Topic;
@@ -219,16 +221,8 @@ impl Transactions {
         Some(OwnPositions { log, topic, index: index.cast_unsigned(), end: self.positions_end()? })
     }
 
-    /// Waits for records and events. The wrapper's flush sleeps 100 ms at a time.
     pub(crate) fn until_delivered(&self) -> Result<(), KafkaError> {
-        let since = Instant::now();
-        while self.producer.in_flight_count() > 0 {
-            if since.elapsed() >= self.timeout {
-                return Err(KafkaError::Flush(RDKafkaErrorCode::OperationTimedOut));
-            }
-            std::thread::sleep(PRODUCER_POLL_INTERVAL);
-        }
-        Ok(())
+        until_delivered(|| self.producer.in_flight_count(), self.timeout)
     }
 
     /// Only this producer writes the partitions, so a marker follows its last record in each.

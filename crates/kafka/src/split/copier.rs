@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::SystemTime;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use rdkafka::TopicPartitionList;
 use tidemark_client::{Changelog, Error, LogError};
 use tidemark_protocol::{Offset, PartitionId, Records, Segment};
@@ -21,7 +21,7 @@ use crate::clone::producer::CloneProducer;
 use crate::clone::row_batch::{RowBatch, send_record};
 use crate::connection::blocking_calls::invalid;
 use crate::connection::group_offsets::Offsets;
-use crate::constants::{LONGEST_RENEWAL, SPLIT_READ_BYTES, SPLIT_READS_PER_COPIER};
+use crate::constants::{LONGEST_RENEWAL, ROW_BATCH_ROWS, SPLIT_READ_BYTES, SPLIT_STEPS_PER_COMMIT};
 use crate::cut::standstill::Ends;
 use crate::log::kafka_log::Topic;
 
@@ -80,31 +80,48 @@ impl Copier<'_> {
 
     /// Copies the records of all its parents up to these `ends`. No later one was decided before the `time`.
     pub(super) async fn catch_up(&mut self, ends: &Ends, time: SystemTime) -> Result<(), Error> {
-        loop {
-            let due = self.parents.iter().enumerate().filter_map(|(which, (parent, step))| {
-                let &Step::Log(offset, since) = step else { return None };
-                let end = ends[&place(self.plan, parent)].max(offset);
-                let is_old = time.duration_since(since).is_ok_and(|age| age >= LONGEST_RENEWAL);
-                (offset < end || is_old).then_some((which, offset..end, since))
-            });
-            let due = Vec::from_iter(due.take(SPLIT_READS_PER_COPIER));
-            if due.is_empty() {
-                return Ok(());
-            }
-            let read = stream::iter(&due).map(|(which, offsets, since)| {
-                self.read(self.parents[*which].0, offsets.clone(), *since)
-            });
-            let segments: Vec<_> = read.buffered(due.len()).try_collect().await?;
+        while let segments = self.read_batch(ends, time).await?
+            && !segments.is_empty()
+        {
             self.producer.begin()?;
             let mut steps = Vec::new();
-            for ((which, offsets, since), segment) in due.into_iter().zip(segments) {
-                self.send(self.parents[which].0, Rows::OfLog(segment.records)).await?;
-                self.producer.flush().await?;
-                let since = if segment.end == offsets.end { time } else { since };
-                steps.push((which, Step::Log(segment.end, since)));
+            for (which, records, step) in segments {
+                self.send(self.parents[which].0, Rows::OfLog(records)).await?;
+                steps.push((which, step));
             }
             self.commit(steps).await?;
         }
+        Ok(())
+    }
+
+    /// The records of one transaction, by parent, with the step that follows them. It reads one partition at a
+    /// time, so that all copiers together need no more consumers than the pool keeps.
+    async fn read_batch(
+        &self,
+        ends: &Ends,
+        time: SystemTime,
+    ) -> Result<Vec<(usize, Records, Step)>, Error> {
+        let (mut batch, mut size_bytes, mut rows) = (Vec::new(), 0, 0);
+        for (which, (parent, step)) in self.parents.iter().enumerate() {
+            let &Step::Log(offset, since) = step else { continue };
+            let end = ends[&place(self.plan, parent)].max(offset);
+            if offset == end && !time.duration_since(since).is_ok_and(|age| age >= LONGEST_RENEWAL)
+            {
+                continue;
+            }
+            let segment = self.read(parent, offset..end, since).await?;
+            size_bytes += segment.records.bytes().len();
+            rows += segment.records.len();
+            let step = Step::Log(segment.end, if segment.end == end { time } else { since });
+            batch.push((which, segment.records, step));
+            if size_bytes >= SPLIT_READ_BYTES
+                || rows >= ROW_BATCH_ROWS
+                || batch.len() >= SPLIT_STEPS_PER_COMMIT
+            {
+                break;
+            }
+        }
+        Ok(batch)
     }
 
     /// Fails if Kafka may have removed a record from these `offsets`, which were decided `since` that time.

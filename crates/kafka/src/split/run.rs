@@ -17,7 +17,7 @@ use super::switch::{Awaited, Switch};
 use crate::clone::producer::CloneProducer;
 use crate::clone::topics::{ClonedLog, Found};
 use crate::connection::blocking_calls::{invalid, retry_async};
-use crate::constants::{SPLIT_COPIERS, SPLIT_ROUND_INTERVAL};
+use crate::constants::{SPLIT_COPIERS, SPLIT_PARENTS_AT_ONCE, SPLIT_ROUND_INTERVAL};
 use crate::cut::standstill::Ends;
 use crate::log::headers::{AFTER_MARKS, KEPT_MARK};
 use crate::log::kafka_log::Topic;
@@ -201,19 +201,22 @@ impl SplitPlan {
 
 /// Returns the children of all its parents.
 async fn copy_snapshot(copier: &mut Copier<'_>) -> Result<Vec<Child>, Error> {
-    let (plan, mut children) = (copier.plan, Vec::new());
-    for which in 0..copier.parents.len() {
-        copier.copy_rows(which).await?;
-        let parent = copier.parents[which].0;
-        let (target, index) = (&copier.targets[parent.store], parent.id.task.index);
+    let Copier { plan, targets, progress, .. } = *copier;
+    let copied = stream::try_unfold((copier, 0), async |(copier, which)| {
+        let Some(&(parent, _)) = copier.parents.get(which) else { return Ok(None) };
+        copier.copy_rows(which).await.map(|()| Some((parent, (copier, which + 1))))
+    });
+    let fill = async |parent: &Parent| {
+        let (target, index) = (&targets[parent.store], parent.id.task.index);
         let open = async |index| {
             let child = Child::open(plan, parent, target, index).await?;
             child.flush().await.map(|()| child)
         };
-        children.extend(try_join_all([index, index + target.partitions / 2].map(open)).await?);
-        copier.progress.copied_partitions.fetch_add(1, Relaxed);
-    }
-    Ok(children)
+        let children = try_join_all([index, index + target.partitions / 2].map(open)).await?;
+        progress.copied_partitions.fetch_add(1, Relaxed);
+        Ok(children)
+    };
+    copied.map_ok(fill).try_buffer_unordered(SPLIT_PARENTS_AT_ONCE).try_concat().await
 }
 
 /// Keeps the new job close behind the old one.
