@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -27,7 +28,12 @@ import org.apache.kafka.streams.kstream.EmitStrategy;
 import org.apache.kafka.streams.kstream.JoinWindows;
 import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.kstream.Repartitioned;
+import org.apache.kafka.streams.kstream.Suppressed;
 import org.apache.kafka.streams.kstream.TimeWindows;
+import org.apache.kafka.streams.processor.api.ContextualProcessor;
+import org.apache.kafka.streams.processor.api.Record;
+import org.apache.kafka.streams.state.KeyValueStore;
+import org.apache.kafka.streams.state.Stores;
 import org.junit.jupiter.api.Test;
 
 /** What {@link GrowthTrialTest}'s pipeline does not have, and all that a split refuses. */
@@ -85,6 +91,95 @@ class SplitTest extends JobsInProcess {
       got.addAll(outputs.get("joins2"));
       assertEquals(expected.stream().sorted().toList(), got.stream().sorted().toList());
     }
+  }
+
+  @Test
+  void aRowOfBothIsFoundInEitherHalfAndARowOfOneIsScannedOnce() throws Exception {
+    Shape shape =
+        builder -> {
+          for (String name : List.of("seen", "timers")) {
+            var supplier = TidemarkStores.persistentKeyValueStore(name);
+            builder.addStateStore(
+                Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String()));
+          }
+          return builder.<String, String>stream("in.named").process(Timers::new, "seen", "timers");
+        };
+    Map<String, Object> settings = Map.of(TidemarkConfig.SPLIT_RULES, "seen=both,timers=one");
+    cluster.create("in.named", 2, Map.of());
+    sendEach("in.named", 2, KEYS, key -> "copied-" + key, 0);
+    runUntil("named", shape, settings, KEYS);
+    assertEquals("", obstacle("named", "base"));
+    // The split follows these puts, and the deletes of the timers before them.
+    sendEach("in.named", 2, KEYS, Timers.FIRE, 1);
+    sendEach("in.named", 2, KEYS, key -> "followed-" + key, 1);
+    runUntil("named", shape, settings, 3 * KEYS);
+    splitStopped("named");
+    for (String id : List.of("copied-", "followed-", "new-")) {
+      sendEach("in.named", 4, KEYS, key -> id + key, 2);
+    }
+    sendEach("in.named", 4, KEYS, Timers.FIRE, 3);
+    runUntil("named2", shape, settings, 7 * KEYS);
+    var expected =
+        IntStream.range(0, KEYS)
+            .boxed()
+            .flatMap(it -> Stream.of("followed-" + it + "=fired", "new-" + it + "=fired"));
+    assertEquals(expected.sorted().toList(), outputs.get("named2").stream().sorted().toList());
+  }
+
+  /** Sets one timer for each id, which does not tell its record's key. */
+  private static final class Timers extends ContextualProcessor<String, String, String, String> {
+    static final String FIRE = "fire";
+
+    @Override
+    public void process(Record<String, String> record) {
+      KeyValueStore<String, String> seen = context().getStateStore("seen");
+      KeyValueStore<String, String> timers = context().getStateStore("timers");
+      if (record.value().equals(FIRE)) {
+        try (var due = timers.all()) {
+          due.forEachRemaining(
+              timer -> {
+                timers.delete(timer.key);
+                context().forward(record.withKey(timer.key).withValue("fired"));
+              });
+        }
+      } else if (seen.putIfAbsent(record.value(), "") == null) {
+        timers.put(record.value(), "");
+      }
+    }
+  }
+
+  @Test
+  void aLateRecordJoinsItsWindowWithinTheGraceAndIsDroppedBeyondIt() throws Exception {
+    Shape shape =
+        builder ->
+            builder.<String, String>stream("in.late")
+                .groupByKey()
+                .windowedBy(
+                    TimeWindows.ofSizeAndGrace(Duration.ofMinutes(1), Duration.ofMinutes(5)))
+                .count(retainedForAnHour())
+                .suppress(Suppressed.untilWindowCloses(Suppressed.BufferConfig.unbounded()))
+                .toStream(
+                    (it, count) -> it.key() + "@" + (it.window().start() - START_MS) / MINUTE_MS);
+    cluster.create("in.late", 2, Map.of());
+    List.of(0, 7, 10).forEach(minute -> sendEach("in.late", 2, KEYS, "", minute));
+    runUntil("late", shape, Map.of(), 3 * KEYS);
+    assertEquals("", obstacle("late", "base"));
+    splitStopped("late");
+    // Minute 0 has closed and been emitted, minute 2 has closed empty, and minute 7 is still open.
+    List.of(10, 0, 2, 7, 20).forEach(minute -> sendEach("in.late", 4, KEYS, "", minute));
+    runUntil("late2", shape, Map.of(), 8 * KEYS);
+    var expected =
+        IntStream.range(0, KEYS)
+            .boxed()
+            .flatMap(key -> Stream.of("@0=1", "@7=2", "@10=2").map(it -> "k" + key + it));
+    var got = Stream.of("late", "late2").flatMap(it -> outputs.get(it).stream());
+    assertEquals(expected.sorted().toList(), got.sorted().toList());
+  }
+
+  /** From the snapshot "base", into the job's name with a 2 after it. */
+  private static void splitStopped(String job) throws Exception {
+    grow("in." + job);
+    cluster.operate("split %s base %<s2".formatted(job)).result();
   }
 
   @Test
