@@ -81,5 +81,11 @@ public final class Constants {
   /** It is then looked at this often within its timeout. */
   static final int LOOKS_PER_TRANSACTION_TIMEOUT = 25;
 
+  /**
+   * How long lookups wait for the request before theirs. That one may have gone to a broker that is
+   * paused.
+   */
+  static final Duration LOOKUP_BATCH_WAIT = Duration.ofMillis(100);
+
   private Constants() {}
 }

@@ -23,11 +23,11 @@ import java.util.Set;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -35,7 +35,6 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.ProducerState;
@@ -45,7 +44,6 @@ import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
@@ -71,7 +69,6 @@ public final class KafkaChangelogs implements Changelogs {
       StreamsConfig.restoreConsumerPrefix(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG);
 
   private final String job;
-  private final boolean usesStreamsProtocol;
 
   /**
    * A consumer group with no members, whose offset metadata stores the checkpoints. An import
@@ -88,6 +85,7 @@ public final class KafkaChangelogs implements Changelogs {
   private final AtomicLong madeConsumers = new AtomicLong();
   private final Set<String> topicsWithAgeLimits = ConcurrentHashMap.newKeySet();
   private final OverdueTransactions overdue;
+  private final OpenLookups lookups;
   private Consumer<byte[], byte[]> consumer;
   private boolean closed;
 
@@ -99,11 +97,11 @@ public final class KafkaChangelogs implements Changelogs {
       Map<String, Object> restoreConfig,
       Duration timeout) {
     this.job = job;
-    this.usesStreamsProtocol = usesStreamsProtocol;
     this.clients = clients;
     this.timeout = timeout;
     checkpointGroup = job + "-tidemark-import";
     overdue = new OverdueTransactions(this, job);
+    lookups = new OpenLookups(() -> admin, job, usesStreamsProtocol, checkpointGroup);
     ownAdminConfig = renamed(adminConfig);
     // A job sets this for Streams or its producers. Some calls here always take a second try.
     ownAdminConfig.remove(CommonClientConfigs.RETRIES_CONFIG);
@@ -175,12 +173,12 @@ public final class KafkaChangelogs implements Changelogs {
   @Override
   public Extent extent(TopicPartition changelog) {
     var topic = changelog.topic();
-    var description = admin.describeTopics(List.of(topic)).topicNameValues().get(topic);
+    var description = lookups.topics.ask(topic);
     var settings = settings(topic);
-    var start = offset(changelog, OffsetSpec.earliest(), IsolationLevel.READ_UNCOMMITTED);
+    long start = await(lookups.starts.ask(changelog), describing(topic));
+    var id = await(description, describing(topic)).topicId();
     long timeMs = System.currentTimeMillis();
     long end = decidedEnd(changelog);
-    var id = await(description, describing(topic)).topicId();
     if (id == null || id.equals(Uuid.ZERO_UUID)) {
       throw new Failure(
           Kind.INVALID,
@@ -188,7 +186,7 @@ public final class KafkaChangelogs implements Changelogs {
               .formatted(topic));
     }
     long keepsDeletesMs = checked(settings.get()).keepsDeletesMs();
-    return new Extent(id, start.getAsLong(), end, keepsDeletesMs, timeMs);
+    return new Extent(id, start, end, keepsDeletesMs, timeMs);
   }
 
   @Override
@@ -204,7 +202,7 @@ public final class KafkaChangelogs implements Changelogs {
   /** Asks at once. The result waits for the answer. */
   private Supplier<TopicSettings> settings(String topic) {
     var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-    var config = admin.describeConfigs(List.of(resource)).values().get(resource);
+    var config = lookups.settings.ask(resource);
     return () -> new TopicSettings(topic, await(config, "DescribeConfigs on the topic " + topic));
   }
 
@@ -228,7 +226,7 @@ public final class KafkaChangelogs implements Changelogs {
 
   @Override
   public long decidedEnd(TopicPartition changelog) {
-    return offset(changelog, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED).getAsLong();
+    return await(lookups.decidedEnds.ask(changelog), describing(changelog.topic()));
   }
 
   @Override
@@ -245,14 +243,13 @@ public final class KafkaChangelogs implements Changelogs {
 
   @Override
   public long writtenEnd(TopicPartition changelog) {
-    return offset(changelog, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED).getAsLong();
+    return await(lookups.writtenEnds.ask(changelog), describing(changelog.topic()));
   }
 
   @Override
   public List<String> replicas(TopicPartition changelog) {
     var topic = changelog.topic();
-    var answer = admin.describeTopics(List.of(topic)).topicNameValues().get(topic);
-    return await(answer, describing(topic)).partitions().stream()
+    return await(lookups.topics.ask(topic), describing(topic)).partitions().stream()
         .filter(each -> each.partition() == changelog.partition())
         // One that counts as down may be the deposed leader, and still answer.
         .filter(each -> each.replicas().size() > 1)
@@ -279,12 +276,6 @@ public final class KafkaChangelogs implements Changelogs {
       LOG.info("{} gives no end of {}: {}", broker, changelog, e.toString());
       return e instanceof RetriableException ? OptionalLong.empty() : OptionalLong.of(0);
     }
-  }
-
-  /** Asks at once. The result waits for the answer. */
-  private LongSupplier offset(TopicPartition changelog, OffsetSpec spec, IsolationLevel isolation) {
-    var offsets = admin.listOffsets(Map.of(changelog, spec), new ListOffsetsOptions(isolation));
-    return () -> await(offsets.partitionResult(changelog), describing(changelog.topic())).offset();
   }
 
   private static String describing(String topic) {
@@ -470,12 +461,7 @@ public final class KafkaChangelogs implements Changelogs {
 
   @Override
   public boolean hasMember(String member) {
-    if (usesStreamsProtocol) {
-      var group = awaitGroup(admin.describeStreamsGroups(List.of(job)).describedGroups().get(job));
-      return group.members().stream().anyMatch(other -> other.memberId().equals(member));
-    }
-    var group = awaitGroup(admin.describeConsumerGroups(List.of(job)).describedGroups().get(job));
-    return group.members().stream().anyMatch(other -> other.consumerId().equals(member));
+    return awaitGroup(lookups.members.ask(member));
   }
 
   @Override
@@ -485,13 +471,9 @@ public final class KafkaChangelogs implements Changelogs {
 
   @Override
   public List<OffsetAndMetadata> offsetsOf(Set<TopicPartition> inputs) {
-    return awaitGroup(offsets(job, inputs)).values().stream().filter(Objects::nonNull).toList();
-  }
-
-  private KafkaFuture<Map<TopicPartition, OffsetAndMetadata>> offsets(
-      String group, Set<TopicPartition> partitions) {
-    var only = new ListConsumerGroupOffsetsSpec().topicPartitions(partitions);
-    return admin.listConsumerGroupOffsets(Map.of(group, only)).partitionsToOffsetAndMetadata();
+    return awaitGroup(lookups.groupOffsets(job, inputs)).values().stream()
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   @Override
@@ -516,7 +498,7 @@ public final class KafkaChangelogs implements Changelogs {
 
   @Override
   public OffsetAndMetadata note(TopicPartition place) {
-    return awaitCheckpoints(offsets(checkpointGroup, Set.of(place))).get(place);
+    return awaitCheckpoints(lookups.notes.ask(place));
   }
 
   private SavedNotes load(TopicPartition changelog) {
@@ -528,11 +510,11 @@ public final class KafkaChangelogs implements Changelogs {
     awaitCheckpoints(admin.alterConsumerGroupOffsets(checkpointGroup, offsets).all());
   }
 
-  private <T> T awaitGroup(KafkaFuture<T> future) {
+  private <T> T awaitGroup(Future<T> future) {
     return await(future, "Describe on the group " + job);
   }
 
-  private <T> T awaitCheckpoints(KafkaFuture<T> future) {
+  private <T> T awaitCheckpoints(Future<T> future) {
     return await(future, "Read on the group " + checkpointGroup);
   }
 
@@ -541,7 +523,7 @@ public final class KafkaChangelogs implements Changelogs {
     return admin;
   }
 
-  <T> T await(KafkaFuture<T> future, String right) {
+  <T> T await(Future<T> future, String right) {
     try {
       return future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException e) {
