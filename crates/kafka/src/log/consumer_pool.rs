@@ -1,7 +1,7 @@
 //! A pool of consumers. One that has read a range of offsets is kept, with what it prefetched, for
 //! the next range.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -32,16 +32,18 @@ pub(crate) struct Position {
     pub(crate) offset: Offset,
 }
 
-struct IdleConsumer {
+struct PooledConsumer {
     consumer: Disposable<BaseConsumer>,
     fetch_wait: Duration,
+    /// The ids of the topics whose leaders it knows.
+    topics: BTreeSet<[u8; 16]>,
     /// Where it goes on, unless it has stopped fetching.
     next: Option<Position>,
 }
 
 #[derive(Default)]
 pub(crate) struct ConsumerPool {
-    idle: Mutex<VecDeque<IdleConsumer>>,
+    idle: Mutex<VecDeque<PooledConsumer>>,
     has_tiered_topics: AtomicBool,
     /// A read has got nothing, maybe since its records are in tiered storage.
     reads_tiered_storage: AtomicBool,
@@ -72,7 +74,8 @@ impl ConsumerPool {
         let config = &shared.config;
         let is_tiered = self.reads_tiered_storage.load(Relaxed);
         let fetch_wait = if is_tiered { TIERED_FETCH_WAIT } else { FETCH_WAIT };
-        let consumer = self.consumer_at(config, &from, (fetch_wait, isolation))?;
+        let PooledConsumer { consumer, topics, .. } =
+            self.consumer_at(config, &from, (fetch_wait, isolation))?;
         let (offset, refusal) = poll(&consumer, (from.offset, until), config.timeout / 2, take)?;
         if let Some(refusal) = refusal {
             // A deposed leader refuses what is beyond its own end. The next consumer may ask another.
@@ -94,7 +97,7 @@ impl ConsumerPool {
                 return Ok(offset);
             }
         }
-        self.idle.lock().push_back(IdleConsumer { consumer, fetch_wait, next });
+        self.idle.lock().push_back(PooledConsumer { consumer, fetch_wait, topics, next });
         Ok(offset)
     }
 
@@ -115,7 +118,7 @@ impl ConsumerPool {
         config: &KafkaConfig,
         position: &Position,
         (fetch_wait, isolation): (Duration, Isolation),
-    ) -> Result<Disposable<BaseConsumer>, LogError> {
+    ) -> Result<PooledConsumer, LogError> {
         let pooled = if isolation == Isolation::Uncommitted {
             None
         } else {
@@ -125,12 +128,25 @@ impl ConsumerPool {
                 at(Some(position)).or(at(None)).or((idle.len() >= MAX_IDLE_CONSUMERS).then_some(0));
             index.and_then(|index| idle.remove(index))
         };
-        let consumer = match pooled.filter(|pooled| pooled.fetch_wait >= fetch_wait) {
-            Some(IdleConsumer { consumer, next, .. }) if next.as_ref() == Some(position) => {
-                return Ok(consumer);
+        let pooled = match pooled.filter(|pooled| pooled.fetch_wait >= fetch_wait) {
+            Some(pooled) if pooled.next.as_ref() == Some(position) => return Ok(pooled),
+            Some(mut pooled) => {
+                // Otherwise it would look for the leaders only at its next scan, once a second. After
+                // a failure it still does.
+                if pooled.topics.insert(position.topic_id) {
+                    _ = pooled.consumer.fetch_metadata(Some(&position.topic), POLL_TIMEOUT);
+                }
+                pooled
             }
-            Some(pooled) => pooled.consumer,
-            None => config.consumer_with_wait(GROUP, fetch_wait, isolation)?,
+            None => {
+                let consumer = config.consumer_with_wait(GROUP, fetch_wait, isolation)?;
+                PooledConsumer {
+                    consumer,
+                    fetch_wait,
+                    topics: [position.topic_id].into(),
+                    next: None,
+                }
+            }
         };
         let (mut list, offset) = (TopicPartitionList::new(), position.offset.0.cast_signed());
         list.add_partition_offset(
@@ -138,9 +154,9 @@ impl ConsumerPool {
             position.partition,
             rdkafka::Offset::Offset(offset),
         )
-        .and_then(|()| consumer.assign(&list))
+        .and_then(|()| pooled.consumer.assign(&list))
         .map_err(log_error)?;
-        Ok(consumer)
+        Ok(pooled)
     }
 }
 
