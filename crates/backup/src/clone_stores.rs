@@ -6,7 +6,7 @@
 
 use tidemark_client::{Client, Error, Extent};
 use tidemark_protocol::{
-    ChangelogId, CloneStage, Format, Name, Offset, PartitionId, Settings, SnapshotId, TaskId, wire,
+    ChangelogId, CloneStage, Name, Offset, PartitionId, Settings, SnapshotId, TaskId, wire,
 };
 
 use crate::copy_in::CLONE_ORIGIN;
@@ -62,15 +62,6 @@ impl JobSnapshot {
         client
             .add_snapshot(&first, self.first_id(), wire::add_snapshot::Step::Piece(piece))
             .await?;
-        let check_node = async |partition: PartitionId| {
-            let found = client.describe_from_memory(&partition).await?;
-            let why =
-                "a node of an earlier release cannot finish this clone: upgrade all nodes first";
-            (Format::new(found.newest_format) >= Format::V3)
-                .then_some(())
-                .ok_or(Error::Invalid(why.into()))
-        };
-        for_all(self.stores().map(|it| check_node(in_job(job, it))).collect()).await?;
         // Of two commands with different snapshots, only one gets past the first partition.
         reserve(first).await?;
         for_all(partitions.map(reserve).collect()).await.map(drop)
