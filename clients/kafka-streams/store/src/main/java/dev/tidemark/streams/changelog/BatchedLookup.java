@@ -16,6 +16,15 @@ import org.apache.kafka.common.KafkaFuture;
  * <p>Every answer is to a request that was made after its question, so none is stale.
  */
 final class BatchedLookup<K, V> {
+  /** The admin client itself has thrown, which no second try would mend. */
+  static final class NotSent extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    NotSent(RuntimeException cause) {
+      super(cause);
+    }
+  }
+
   /** Makes one request for the keys, and gives each key's answer. */
   private final Function<Set<K>, Function<K, KafkaFuture<V>>> request;
 
@@ -53,7 +62,7 @@ final class BatchedLookup<K, V> {
       var answers = request.apply(batch.keySet());
       batch.forEach((key, answer) -> forward(answers.apply(key), answer));
     } catch (RuntimeException e) {
-      batch.values().forEach(answer -> answer.completeExceptionally(e));
+      batch.values().forEach(answer -> answer.completeExceptionally(new NotSent(e)));
     }
     CompletableFuture.allOf(batch.values().toArray(CompletableFuture<?>[]::new))
         .completeOnTimeout(null, Constants.LOOKUP_BATCH_WAIT.toNanos(), TimeUnit.NANOSECONDS)

@@ -527,6 +527,9 @@ public final class KafkaChangelogs implements Changelogs {
     try {
       return future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException e) {
+      if (e.getCause() instanceof BatchedLookup.NotSent notSent) {
+        throw (RuntimeException) notSent.getCause();
+      }
       throw failure(e.getCause(), right);
     } catch (TimeoutException e) {
       throw new Failure(Kind.RETRY, "Kafka did not answer in time");
