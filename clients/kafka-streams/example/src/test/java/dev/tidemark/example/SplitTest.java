@@ -25,6 +25,7 @@ import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.streams.StreamsConfig;
 import org.apache.kafka.streams.StreamsConfig.InternalConfig;
 import org.apache.kafka.streams.kstream.EmitStrategy;
+import org.apache.kafka.streams.kstream.Grouped;
 import org.apache.kafka.streams.kstream.JoinWindows;
 import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.kstream.Repartitioned;
@@ -153,7 +154,7 @@ class SplitTest extends JobsInProcess {
     Shape shape =
         builder ->
             builder.<String, String>stream("in.late")
-                .groupByKey()
+                .groupByKey(Grouped.with(Serdes.String(), Serdes.String()))
                 .windowedBy(
                     TimeWindows.ofSizeAndGrace(Duration.ofMinutes(1), Duration.ofMinutes(5)))
                 .count(retainedForAnHour())
