@@ -52,7 +52,7 @@ Streams purges a repartition topic up to its committed offset. The job goes on b
 A clone's `origin` gets the records too. Its offsets there are 0, so a clone of it would otherwise have lost them silently.
 
 **Every clone waited 100 ms for each producer's close,** twice a partition, on the thread that runs all partitions. By that count it was 10 of the 15.7 s that the first clone of the pipeline's 48 partitions took. Closes now run beside the work.
-The gain is not shown: later runs took 7.9, 12.8 and 27.8 s, at other loads. A repeat of a finished clone takes about 30 s, and we have not looked into why.
+The gain is not shown: later runs took 7.9, 12.8 and 27.8 s, at other loads. A repeat of a finished clone took about 30 s, for [a timer of librdkafka's](split.md#where-the-time-of-40-tasks-went).
 
 ## What stays refused
 

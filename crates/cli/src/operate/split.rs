@@ -28,7 +28,7 @@ pub struct Args {
     /// The new job's application.id
     new: Name,
     // Lifts the limit of one machine's cores and link. Off since it takes a command on each, and one more to switch.
-    // Give it if the copy would take days. Its gain was not measured. See journal/split.md.
+    // Give it if the copy would take days. On one machine it gains nothing, and on several it was not timed. See journal/split.md.
     /// Copy only this share of the partitions, such as 2/4, beside commands on other machines
     #[arg(long, value_name = "I/N")]
     share: Option<Share>,
