@@ -93,9 +93,9 @@ The guess was round trips, one after another. That was right for `verify` and fo
 | `verify` asked for each changelog partition under four kinds of store, with a GET each, in turn: 3,840 of them. | By counting. With 256 at once, its first line came after 11 to 13 s. | They are asked together. |
 | It then checked four partitions at once, and each waits about 1.8 s for object storage. | On the same cluster, 2.2 partitions a second with `--parallel 4`, and 17 with 32. | The default follows the partitions' size, from 4 to 64. A fixed 32 was not taken: each would get 32 MiB, so a large partition's log would be read eight times as often. |
 | **A pooled consumer that was given a new topic stood still until its next scan of topics, once a second.** | `strace` of a repeated clone: one metadata request and two fetches at each full second, and nothing between. | It asks for the topic's metadata before the assignment. |
-| The wrapper's flush sleeps 100 ms, and a round had one for each parent. Each fill fetched its changelog's mark again. 64 readers shared 16 consumers. | By reading. | They are gone. **By themselves these gained nothing that could be seen:** a round took 28 s, against 22. |
+| The wrapper's flush sleeps 100 ms, and a round had one for each parent. Each fill fetched its changelog's mark again. 64 readers shared 16 consumers. | By reading. | They are gone. **By themselves these gained nothing that could be seen:** a round took 29 s, against 22. |
 | A copier waited for a parent's children to be durable before it read the next parent. | By reading. | It overlaps two parents. With the row above, the copy took 32 s, against 50. |
-| The new instance made about 13 admin requests for each of its 960 stores, and that client sends a broker one at a time. | Thread dumps: for 15 s, nearly all of up to 946 opening threads waited for the admin client. | Questions that come during one request share the next. No answer is older than its question, so nothing is cached. The opens ended 7 s after the assignment, against over 22. |
+| The new instance made about 13 admin requests for each of its 960 stores, and that client sends a broker one at a time. | Thread dumps: for 15 s, nearly all of up to 946 opening threads waited for the admin client. | Questions that come during one request share the next. No answer is older than its question, so nothing is cached. The opens ended 6 to 7 s after the assignment, against over 22. |
 
 Each column is one run of `--partitions 40 --cards 10000 --backlog 10000 --rate 30 --kills 0`, on five cores that also ran a build or other tests. The first also had a debug build and a far busier machine, so only the last two compare well.
 
@@ -115,7 +115,7 @@ Each column is one run of `--partitions 40 --cards 10000 --backlog 10000 --rate 
 
 **Of a minute at any size.** The stop still grows with the partitions. Each round of following reads every changelog partition that has moved, 16 at a time: 5 s for 480 parents. The switch takes two to three rounds.
 So by that rate one command passes the minute at about 2,000 busy partitions, before the new job has started. That was not run. The new job's part divides among its instances, and here one had all 240 tasks.
-Of its 26 s, about 5 are its JVM and its group, and 7 its opens. The rest is its first records, which were not traced.
+Of its 26 s, 4 are its JVM and its group, and 6 its opens. The rest is its first records, which were not traced.
 
 **Of a fast copy.** A release build copied the 298 MiB of `--cards 100000 --backlog 170000` in 13.7 s, with the topics and the checks: 12.7 MiB/s from each of two nodes, as the debug build did.
 Four shares took 13.5 s. Each is one run, on five cores with the broker, the nodes and the idle job. Both took 17.5 core-seconds in the command, so **one core copies 17 MiB/s.**
