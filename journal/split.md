@@ -111,6 +111,8 @@ Each column is one run of `--partitions 40 --cards 10000 --backlog 10000 --rate 
 | `verify` of 960 partitions | over 300, by the earlier run | not run | 30 |
 | values that equalled RocksDB's | not run | not run | all 74,782 |
 
+A second run of the last column, at a load of 50 to 90, stopped for 33 s (12 and 21), and verified in 31 s. All its 79,212 values equalled RocksDB's.
+
 ## What stands in the way
 
 **Of a minute at any size.** The stop still grows with the partitions. Each round of following reads every changelog partition that has moved, 16 at a time: 5 s for 480 parents. The switch takes two to three rounds.
