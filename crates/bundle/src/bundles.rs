@@ -15,7 +15,7 @@ use tidemark_storage::{Error as StorageError, Storage};
 use crate::constants::{BACKOFF, MIRROR_KEPT, READ_TIMEOUT, WINDOWS_KEPT};
 use crate::entry::{Entries, Entry};
 use crate::error::Error;
-use crate::folder::{Head, authors};
+use crate::folder::{Outline, authors};
 use crate::ledger::{Ledger, Report};
 use crate::memory::TakeMemory;
 use crate::migration::OldManifests;
@@ -134,9 +134,9 @@ impl Bundles {
         self.0.mirrors.memory.budget.get_or_init(|| (budget_bytes, take));
     }
 
-    /// A member's highest bundle, without its entries. `None` if it has none. It writes nothing.
-    pub async fn head_of(&self, author: Author) -> Result<Option<Head>, Error> {
-        self.0.mirrors.head_of(author).await
+    /// Reads a member's highest bundle for its terms. It writes nothing.
+    pub async fn outline(&self, author: Author) -> Result<Outline, Error> {
+        self.0.mirrors.outline(author).await
     }
 
     /// Whether the bucket has had an earlier format, by the last placement that it was given.

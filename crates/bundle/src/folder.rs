@@ -34,6 +34,15 @@ pub struct Head {
     pub index: Index,
 }
 
+/// What can be known of the slots that a member has had.
+#[derive(Clone, Debug, Default)]
+pub struct Outline {
+    /// Without its entries. For a head that is `unreadable` it is the bundle just before, if that can be read.
+    pub head: Option<Head>,
+    /// The number of its highest bundle, and what is wrong, if the head has no sound copy.
+    pub unreadable: Option<(u64, Error)>,
+}
+
 impl<'a> Folder<'a> {
     pub async fn list(env: &Env, storage: &'a Storage, author: Author) -> Result<Self, Error> {
         let began = env.now();
@@ -92,6 +101,23 @@ impl<'a> Folder<'a> {
             return Ok(Some(Head { number, index }));
         }
         Ok(None)
+    }
+
+    /// As [`Folder::head`], for one who needs only terms. It writes nothing.
+    pub async fn outline(&self, memory: &Memory) -> Result<Outline, Error> {
+        let terms_of = |index| Index { entries: Vec::new(), ..index };
+        let (error, number) = match (self.head(false, memory).await, self.highest()) {
+            (Err(error @ Error::Corrupt { .. }), Some(number)) => (error, number),
+            (head, _) => {
+                let head = head?.map(|it| Head { index: terms_of(it.index), ..it });
+                return Ok(Outline { head, unreadable: None });
+            }
+        };
+        let head = match self.index(number - 1, memory).await {
+            Err(Error::Corrupt { .. }) => None,
+            index => Some(Head { number: number - 1, index: terms_of(index?) }),
+        };
+        Ok(Outline { head, unreadable: Some((number, error)) })
     }
 
     pub async fn index(&self, number: u64, memory: &Memory) -> Result<Index, Error> {

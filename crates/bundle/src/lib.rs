@@ -45,7 +45,7 @@ mod writer;
 pub use crate::bundles::{Bundles, Found, RefreshRoster};
 pub use crate::entry::{Entry, FileId};
 pub use crate::error::Error;
-pub use crate::folder::{Head, authors, paths_of, register};
+pub use crate::folder::{Head, Outline, authors, paths_of, register};
 pub use crate::index::{Index, StoredPiece};
 pub use crate::ledger::Report;
 pub use crate::loss::{Assessment, Loss, assess};

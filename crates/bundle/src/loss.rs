@@ -111,14 +111,17 @@ fn slots_of(
 ) -> Index {
     let last = readable.range(..=head).next_back();
     let mut terms = last.map(|(_, index)| index.terms.clone()).unwrap_or_default();
-    // No commit shares a bundle with the claim of its slot. So a claim in the head alone has changed nothing.
-    if last.is_none_or(|(&number, _)| number + 1 < head) {
-        for (slot, given) in (0..).zip(&roster.slots) {
-            if given.primary == author {
-                terms.insert(slot, given.term);
-            } else if roster.sources_of(slot).any(|it| it.author == author) {
-                terms.insert(slot, given.term.saturating_sub(1));
-            }
+    // No commit shares a bundle with the claim of its slot. So a claim in the head alone has changed nothing, and
+    // matters only if its sources have let go of the slot since.
+    let lacks_only_head = last.is_some_and(|(&number, _)| number + 1 >= head);
+    for (slot, given) in (0..).zip(&roster.slots) {
+        if lacks_only_head && (terms.contains_key(&slot) || last_holder(others, slot).is_some()) {
+            continue;
+        }
+        if given.primary == author {
+            terms.insert(slot, given.term);
+        } else if roster.sources_of(slot).any(|it| it.author == author) {
+            terms.insert(slot, given.term.saturating_sub(1));
         }
     }
     terms.retain(|&slot, &mut term| last_holder(others, slot).is_none_or(|it| it.0 < term));

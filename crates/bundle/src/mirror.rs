@@ -13,7 +13,7 @@ use tidemark_storage::Storage;
 use crate::constants::READS_AT_ONCE;
 use crate::entry::Entries;
 use crate::error::Error;
-use crate::folder::{Folder, Head, MISSING};
+use crate::folder::{Folder, Head, MISSING, Outline};
 use crate::index::Index;
 use crate::memory::Memory;
 use crate::names::{Author, BundleId};
@@ -117,12 +117,8 @@ impl Mirrors {
         Self { env, storage, mends, memory, kept: Mutex::default() }
     }
 
-    /// Without its entries. `None` if `author` has no bundle. It writes nothing.
-    pub async fn head_of(&self, author: Author) -> Result<Option<Head>, Error> {
-        let folder = Folder::list(&self.env, &self.storage, author).await?;
-        let mut head = folder.head(false, &self.memory).await?;
-        head.iter_mut().for_each(|head| head.index.entries = Vec::new());
-        Ok(head)
+    pub async fn outline(&self, author: Author) -> Result<Outline, Error> {
+        Folder::list(&self.env, &self.storage, author).await?.outline(&self.memory).await
     }
 
     /// By a listing that began after this call. `floor` is a bundle that `author` is known to have confirmed.

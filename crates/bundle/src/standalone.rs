@@ -5,7 +5,7 @@ use tidemark_env::Env;
 use tidemark_storage::Storage;
 
 use crate::error::Error;
-use crate::folder::{authors, register};
+use crate::folder::{Outline, authors, register};
 use crate::mirror::Mirrors;
 use crate::names::Author;
 use crate::roster::{Assignment, Roster, Source};
@@ -20,7 +20,8 @@ pub(crate) async fn take_over(
     let earlier = authors(storage).await?;
     let seal_and_read = async |&author| {
         seal(storage, author).await?;
-        Ok::<_, Error>(mirrors.head_of(author).await?.map(|head| head.index))
+        let Outline { head, unreadable } = mirrors.outline(author).await?;
+        unreadable.map_or(Ok(head.map(|head| head.index)), |(_, error)| Err(error))
     };
     let heads = try_join_all(earlier.iter().map(seal_and_read)).await?;
     let terms = heads.iter().flatten().flat_map(|index| index.terms.values().copied());

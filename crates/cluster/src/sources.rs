@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_bundle::{Assignment, Author, Head, Roster, Source};
+use tidemark_bundle::{Assignment, Author, Error, Index, Outline, Roster, Source};
 
 use crate::constants::TERM_GAP;
 use crate::lease::{Lease, MemberId};
@@ -62,21 +62,45 @@ pub(crate) fn floors<'a>(
     BTreeSet::from_iter(known).into_iter().filter(|&(_, floor)| floor > 0).collect()
 }
 
+/// `KnownLoss`: a head that cannot be read hides its terms. So a founder goes on only if `present` has them all.
+pub(crate) fn check_unreadable(
+    present: &Placement,
+    heads: &BTreeMap<Author, Outline>,
+    floors: &BTreeMap<Author, u64>,
+) -> Result<(), Error> {
+    // A placement that was lost or reset has no id, and an old copy is behind what the bundles show.
+    let is_last = present.cluster != 0 && highest_term(heads) <= Some(present.version);
+    for (&author, Outline { head, unreadable }) in heads {
+        let Some((number, error)) = unreadable else { continue };
+        // It had left by `present`, or its lease reported that bundle then, or the one before shows its terms.
+        let is_covered = present.is_barred(author.into())
+            || floors.get(&author) >= Some(number)
+            || head.is_some();
+        if !is_last || !is_covered {
+            return Err(error.clone());
+        }
+    }
+    Ok(())
+}
+
 /// `next`, which founds a cluster, for a bucket in which these members have had bundles, and have been sealed. `present`
 /// may be an old copy, or stand for a lost placement, so it only helps to tell whose `floors` still hold.
 pub(crate) fn rebuilt(
     (present, mut next): (&Placement, Placement),
-    heads: &BTreeMap<Author, Option<Head>>,
+    heads: &BTreeMap<Author, Outline>,
     floors: &BTreeMap<Author, u64>,
 ) -> Placement {
-    let indexes = || heads.values().flatten().map(|head| &head.index);
     // A partition is where its slot is, so their number can never change.
-    let count = indexes().map(|index| index.slot_count as usize).max().filter(|&count| count > 0);
+    let count =
+        indexes(heads).map(|index| index.slot_count as usize).max().filter(|&count| count > 0);
     next.slots =
         next.slots.iter().copied().cycle().take(count.unwrap_or(next.slots.len())).collect();
     // `Relist`.
     let needed = needed_slots(present, heads);
-    let source = |(&author, head): (&Author, &Option<Head>)| {
+    let source = |(&author, Outline { head, unreadable }): (&Author, &Outline)| {
+        if unreadable.is_some() {
+            return named_slots(present, author, floors.get(&author).copied().unwrap_or(0));
+        }
         let mut source = source_of_all(author, &next);
         // `Floor`. The bundles of a member that no slot needs may have been deleted by right.
         if let Some((slots, &floor)) = needed.get(&author).zip(floors.get(&author)) {
@@ -89,9 +113,9 @@ pub(crate) fn rebuilt(
         source
     };
     next.sources = heads.iter().map(source).collect();
+    next.sources.retain(|source| !source.is_empty());
     // `TermAboveBirths` and `TermGap`: a bundle with a higher term may have yet to land.
-    let terms = indexes().flat_map(|index| index.terms.values().copied());
-    if let Some(highest) = terms.chain(heads.keys().map(|author| author.born)).max() {
+    if let Some(highest) = highest_term(heads) {
         next.version = next.version.max(highest.saturating_add(TERM_GAP));
         next.admits_from = next.version;
     }
@@ -101,13 +125,35 @@ pub(crate) fn rebuilt(
     next
 }
 
+fn indexes(heads: &BTreeMap<Author, Outline>) -> impl Iterator<Item = &Index> {
+    heads.values().flat_map(|it| &it.head).map(|head| &head.index)
+}
+
+/// Of those in the heads, and those at which their members were born.
+fn highest_term(heads: &BTreeMap<Author, Outline>) -> Option<u64> {
+    let terms = indexes(heads).flat_map(|index| index.terms.values().copied());
+    terms.chain(heads.keys().map(|author| author.born)).max()
+}
+
+/// A member as the source of the slots for which `present` names it, as their primary or as a source.
+fn named_slots(present: &Placement, author: Author, floor: u64) -> Source {
+    let (mut source, member) = (Source::with_floor(author, floor), present.index_of(author.into()));
+    let earlier = present.sources.iter().find(|it| it.author == author);
+    for (number, slot) in (0..).zip(&present.slots) {
+        if Some(slot.primary) == member || earlier.is_some_and(|it| it.has(number)) {
+            source.add(number);
+        }
+    }
+    source
+}
+
 /// The slots whose last commit each member may have. No planner can have deleted the bundles of such a member.
 fn needed_slots(
     present: &Placement,
-    heads: &BTreeMap<Author, Option<Head>>,
+    heads: &BTreeMap<Author, Outline>,
 ) -> BTreeMap<Author, Source> {
     let mut highest = BTreeMap::<u32, (u64, Author)>::new();
-    for (&author, head) in heads {
+    for (&author, Outline { head, .. }) in heads {
         for (&slot, &term) in head.iter().flat_map(|head| &head.index.terms) {
             let known = highest.entry(slot).or_insert((term, author));
             *known = (term, author).max(*known);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
-use tidemark_bundle::{Author, authors, paths_of, register, seal};
+use tidemark_bundle::{Author, Outline, authors, paths_of, register, seal};
 
 use crate::cluster_state::Shared;
 use crate::constants::SWEEP_DELAY;
@@ -13,7 +13,7 @@ use crate::lease::MemberId;
 use crate::overlapping_retry::retry_until_available;
 use crate::placement::Placement;
 use crate::plan::Reports;
-use crate::sources::{floors, next_sources, rebuilt, source_of_all};
+use crate::sources::{check_unreadable, floors, next_sources, rebuilt, source_of_all};
 use crate::upgrade::has_old_partitions;
 
 impl Shared {
@@ -75,11 +75,14 @@ impl Shared {
         let (next, storage) = (&planned, &self.storage.with_limiter());
         let seal_and_read = async |author: Author| {
             let is_joining = next.index_of(author.into()).is_some();
-            if is_joining && self.bundles.head_of(author).await?.is_none_or(|it| it.number == 0) {
+            let has_no_slot = |Outline { head, unreadable }| {
+                unreadable.is_none() && head.is_none_or(|it| it.number == 0)
+            };
+            if is_joining && has_no_slot(self.bundles.outline(author).await?) {
                 return Ok(None);
             }
             self.seal(author).await;
-            self.bundles.head_of(author).await.map(|head| Some((author, head)))
+            self.bundles.outline(author).await.map(|outline| Some((author, outline)))
         };
         let floors = floors(present, reports.iter().map(|(&id, report)| (id, report.lease)));
         let report = |error: &_| tracing::error!(%error, "cannot found the cluster");
@@ -95,10 +98,12 @@ impl Shared {
         }
         authors.extend(floors.keys());
         let heads = try_join_all(authors.into_iter().map(seal_and_read)).await;
+        let heads = heads.map(|heads| BTreeMap::from_iter(heads.into_iter().flatten()));
+        let heads = heads.and_then(|it| check_unreadable(present, &it, &floors).map(|()| it));
         let heads = heads.inspect_err(
             |error| tracing::error!(%error, "cannot found the cluster{}", error.advice()),
         );
-        let heads = BTreeMap::from_iter(heads.ok()?.into_iter().flatten());
+        let heads = heads.ok()?;
         let is_migrated = planned.is_migrated
             || retry_until_available(env, lease, || has_old_partitions(&self.storage)).await;
         let mut next = rebuilt((present, Placement { is_migrated, ..planned }), &heads, &floors);

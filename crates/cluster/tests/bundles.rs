@@ -12,8 +12,9 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tidemark_bundle::{Author, BundleId, Bundles, Error, SEALS};
-use tidemark_cluster::{Config, Host, Member, ProbeOutcome, TaskReport};
+use tidemark_cluster::{Config, Host, Member, ProbeOutcome, Role, TaskReport};
 use tidemark_env::Env;
+use tidemark_protocol::PartitionId;
 use tidemark_protocol::wire::Probe;
 use tidemark_storage::Storage;
 
@@ -162,6 +163,93 @@ async fn a_founder_takes_no_earlier_bundle_for_a_head_that_has_lost_both_copies(
         let twins = before.into_iter().filter(|(path, _)| path.starts_with("twins/"));
         world.store.lock().objects.extend(twins);
         assert_eq!(world.run_writer(&[]).await, Ok(Some("last".into())));
+    }
+}
+
+/// Two nodes share sixteen slots, and die. Gives the partitions and the head of each, the last to write first.
+async fn run_two_writers(world: &World, pause_s: u64) -> Vec<(Vec<PartitionId>, BundleId)> {
+    let nodes = ["one:7070", "two:7070"].map(|address| world.start_at(address.into(), 16));
+    world.env.sleep(Duration::from_secs(60)).await;
+    let mut written = Vec::new();
+    for (member, bundles) in &nodes {
+        let all = (0..16).map(|task| PartitionId::new("job", "store", task).unwrap());
+        let own =
+            Vec::from_iter(all.filter(|it| matches!(member.role(&it.task), Role::Primary(_))));
+        for partition in &own {
+            bundles.plant(partition, "last".into()).await.unwrap();
+        }
+        let id = member.status().member;
+        let head = world
+            .bundles()
+            .into_iter()
+            .rfind(|it| id.ends_with(&format!("{:x}", it.author.random)));
+        assert!((1..16).contains(&own.len()));
+        written.insert(0, (own, head.unwrap()));
+    }
+    world.env.sleep(Duration::from_secs(pause_s)).await;
+    for (_, head) in &mut written {
+        *head = world.bundles().into_iter().rfind(|it| it.author == head.author).unwrap();
+    }
+    nodes.iter().for_each(|(_, bundles)| bundles.stop());
+    written
+}
+
+impl World {
+    async fn corrupt(&self, bundle: BundleId) {
+        let storage = self.storage();
+        for copy in 0..2 {
+            storage.put(&bundle.path(&storage, copy), "corrupt".into()).await.unwrap();
+        }
+    }
+}
+
+/// Without a pause no lease has reported the head, and after a long one it is the member's only bundle.
+#[tokio::test(start_paused = true)]
+async fn a_head_with_two_corrupt_copies_stops_no_other_nodes_slots_after_a_restart_of_all() {
+    for pause_s in [0, 2, 120] {
+        let world = World::new();
+        let written = run_two_writers(&world, pause_s).await;
+        let ((stopped, head), (others, _)) = (&written[0], &written[1]);
+        let (path, storage) = (head.path(&world.storage(), 0), world.storage());
+        let sound = storage.get(&path).await.unwrap().bytes;
+        world.corrupt(*head).await;
+        for is_put_back in [false, false, true] {
+            let (member, bundles) = world.start(16);
+            world.env.timeout(Duration::from_secs(60), member.joined()).await.unwrap();
+            let found = async |it| Ok(bundles.claim(it).await?.1.unwrap().manifest.clone());
+            for partition in others {
+                assert_eq!(found(partition).await, Ok("last".into()));
+            }
+            for partition in stopped {
+                let found = found(partition).await;
+                assert!(matches!(found, Err(Error::Corrupt { object, .. }) if object == path));
+            }
+            world.env.sleep(Duration::from_secs(100)).await;
+            if is_put_back {
+                storage.put(&path, sound.clone()).await.unwrap();
+                world.env.sleep(Duration::from_secs(5)).await;
+                for partition in stopped {
+                    assert_eq!(found(partition).await, Ok("last".into()));
+                }
+            }
+            bundles.stop();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn but_no_cluster_is_founded_if_the_placement_may_not_name_its_slots() {
+    for (is_old_copy, loses_leases) in [(true, true), (false, true), (false, false)] {
+        let world = World::new();
+        world.run_writer(&["first"]).await.unwrap();
+        let mut old = world.store.lock().objects.clone();
+        let written = run_two_writers(&world, 120).await;
+        world.corrupt(written[0].1).await;
+        world.remove(|it| it.starts_with(if loses_leases { "cluster/" } else { "cluster/pl" }));
+        old.retain(|path, _| is_old_copy && path.starts_with("cluster/"));
+        world.store.lock().objects.extend(old);
+        let (member, _bundles) = world.start(16);
+        assert!(world.env.timeout(Duration::from_secs(120), member.joined()).await.is_err());
     }
 }
 

@@ -23,9 +23,11 @@ pub enum PlannerStep {
     ForgetSources {
         slot: usize,
     },
-    /// The placement is lost, or an old copy. A member that has just started gets all slots.
+    /// A member that has just started founds a cluster, and gets all slots.
     Rebuild {
         to: usize,
+        /// Otherwise the placement is lost, or an old copy.
+        has_placement: bool,
     },
 }
 
@@ -48,7 +50,11 @@ impl Design {
         }
         self.slots().for_each(|slot| add(PlannerStep::ForgetSources { slot }));
         if let Some(to) = newcomer.filter(|_| may_move && self.scenario.loses_placement) {
-            add(PlannerStep::Rebuild { to });
+            add(PlannerStep::Rebuild { to, has_placement: false });
+            // It makes a difference only to a head that has lost both copies.
+            if world.faults > 1 {
+                add(PlannerStep::Rebuild { to, has_placement: true });
+            }
         }
     }
 
@@ -67,7 +73,7 @@ impl Design {
                     .then_some(())?;
                 world.placement[slot].sources = Sources::default();
             }
-            PlannerStep::Rebuild { to } => self.rebuild(world, to)?,
+            PlannerStep::Rebuild { to, has_placement } => self.rebuild(world, to, has_placement)?,
         }
         Some(())
     }
@@ -93,9 +99,9 @@ impl Design {
         Some(())
     }
 
-    /// It knows nothing but what the bucket has.
-    fn rebuild(&self, world: &mut World, to: usize) -> Option<()> {
-        let (mut sources, mut highest) = (Sources::default(), 0);
+    /// It goes by the bundles, and by the placement only for a head that it cannot read.
+    fn rebuild(&self, world: &mut World, to: usize, has_placement: bool) -> Option<()> {
+        let (mut sources, mut highest, mut unreadable) = (Sources::default(), 0, Vec::new());
         for member in MEMBERS {
             let born = world.members[member].born;
             let is_registered = self.has(Rule::Register) && born.is_some();
@@ -103,14 +109,27 @@ impl Design {
                 self.seal(world, member);
                 // The copy is of the first placement, which names only the first member.
                 sources[member] = (self.has(Rule::Relist) || member == 0).then_some(0);
-                let head = self.find_head(world, member, None).ok()?;
+                let Ok(head) = self.find_head(world, member, None) else {
+                    (has_placement || !self.has(Rule::KnownLoss)).then_some(())?;
+                    unreadable.push(member);
+                    continue;
+                };
                 let terms = head.map(|id| world.bundle(id).terms).unwrap_or_default();
                 let born = born.filter(|_| self.has(Rule::TermAboveBirths));
                 highest = terms.into_iter().flatten().chain(born).fold(highest, Term::max);
             }
         }
+        if has_placement {
+            highest = self.slots().map(|slot| world.placement[slot].term).fold(highest, Term::max);
+        }
         let term = highest + if self.has(Rule::TermGap) { TERM_GAP } else { 1 };
         for slot in self.slots() {
+            let (last, mut sources) = (world.placement[slot], sources);
+            for &member in &unreadable {
+                let is_named =
+                    usize::from(last.primary) == member || last.sources[member].is_some();
+                sources[member] = (has_placement && is_named).then_some(0);
+            }
             assign(world, slot, Assignment { primary: to as u8, term, sources });
         }
         world.moves += 1;

@@ -73,6 +73,9 @@ pub enum Rule {
 
     /// A placement that is lost, or is an old copy, is rebuilt with every member that has a bundle as a source.
     Relist,
+    /// A founder goes on without a head that it cannot read only if it has the last placement. That member stays a
+    /// source of the slots for which that names it.
+    KnownLoss,
     /// A member stores an empty bundle before it is admitted, so that a rebuild finds it and seals it.
     Register,
     /// A rebuilt placement's term leaves a gap above the highest in any head, for bundles that have yet to land.

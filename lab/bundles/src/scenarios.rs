@@ -93,6 +93,23 @@ const TWO_FAULTS: Scenario = Scenario {
     ..TAKEOVERS
 };
 
+const UNREADABLE_HEAD: Scenario = Scenario {
+    name: "a founder meets two corrupt objects",
+    moves: 2,
+    slots: 2,
+    changes: &[Open],
+    has_deltas: false,
+    has_uneven_twins: false,
+    loses_placement: true,
+    // One slot has stopped, and the other goes on.
+    goal: |world| {
+        let [stopped, other] = [0, 1].map(|slot| world.placement[slot].sources);
+        let is_founded = world.placement[1].term > TERM_GAP && confirmed(world, 1).is_some();
+        is_founded && stopped[1].is_some() && other[1].is_none()
+    },
+    ..TWO_FAULTS
+};
+
 const LOST_PLACEMENT: Scenario = Scenario {
     name: "the placement is lost",
     commits: 3,
@@ -136,12 +153,13 @@ const MIXED: Scenario = Scenario {
 };
 
 /// All of them.
-pub const SCENARIOS: [Scenario; 9] = [
+pub const SCENARIOS: [Scenario; 10] = [
     TAKEOVERS,
     SHARED,
     SNAPSHOTS,
     ONE_FAULT,
     TWO_FAULTS,
+    UNREADABLE_HEAD,
     LOST_PLACEMENT,
     OLD_COPIES,
     MIGRATION,
@@ -170,6 +188,7 @@ impl Scenario {
             SnapshotsPin | OrphansAfterClaim | SpareLaterFiles => SNAPSHOTS,
             Twin | SealTwin | Mend => ONE_FAULT,
             Refuse => TWO_FAULTS,
+            KnownLoss => UNREADABLE_HEAD,
             Relist | Register | TermGap | TermAboveBirths => LOST_PLACEMENT,
             NoPointer => OLD_COPIES,
             Freeze | RaiseOldFence | BundlesWin => MIGRATION,
