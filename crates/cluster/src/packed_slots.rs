@@ -1,13 +1,16 @@
-//! How a placement stores its slots from format 2 on. Every node fetches them at each change.
+//! How a placement stores its slots from format 2 on, and its sources. Every node fetches them at each change.
 //!
 //! Most slots are unused, and are dealt to the members in turn. So each names its members by their
 //! distance from those of the slot before. That makes them alike, and lz4 leaves little of them.
+//! A source has a bit for each slot. After a founding all have the same ones, and otherwise few.
 
 use bytes::Bytes;
 use prost::Message;
+use tidemark_bundle::Source;
+use tidemark_protocol::sum_fields;
 
 use crate::format::{Corrupt, MAX_BYTES};
-use crate::placement::Slot;
+use crate::placement::{MAX_SLOTS, Slot};
 
 #[derive(prost::Message)]
 struct Slots {
@@ -15,19 +18,50 @@ struct Slots {
     slots: Vec<Slot>,
 }
 
-/// The slots' length as a little-endian u32, and then the slots in lz4. They name fewer than `members`.
+#[derive(prost::Message)]
+struct Sources {
+    #[prost(message, repeated, tag = "1")]
+    sources: Vec<Source>,
+}
+
+/// Unpacked. That is room for 4,000 sources of all slots.
+const MAX_SOURCES_BYTES: usize = 16 << 20;
+
+pub(crate) fn pack_sources(sources: Vec<Source>) -> Bytes {
+    if sources.is_empty() { Bytes::new() } else { compress(&Sources { sources }) }
+}
+
+pub(crate) fn unpack_sources(packed: &[u8]) -> Result<Vec<Source>, Corrupt> {
+    // An empty one takes two bytes here, and far more once it is decoded.
+    let is_few = |bytes: &Vec<u8>| {
+        sum_fields(bytes, &[1], |_| Some(1)).is_some_and(|count| count <= MAX_SLOTS)
+    };
+    let bytes = decompress(packed, MAX_SOURCES_BYTES).filter(is_few);
+    let sources = bytes.and_then(|bytes| Sources::decode(&bytes[..]).ok());
+    Ok(sources.ok_or(Corrupt("its sources are too many, or do not unpack"))?.sources)
+}
+
+/// Its length as a little-endian u32, and then the message in lz4.
+fn compress(message: &impl Message) -> Bytes {
+    let packed = lz4::block::compress(&message.encode_to_vec(), None, true);
+    packed.expect("lz4 takes up to 2 GB").into()
+}
+
+fn decompress(packed: &[u8], most_bytes: usize) -> Option<Vec<u8>> {
+    let fits = u32::from_le_bytes(*packed.first_chunk()?) as usize <= most_bytes;
+    fits.then(|| lz4::block::decompress(packed, None).ok())?
+}
+
+/// The slots name fewer than `members`.
 pub(crate) fn pack(mut slots: Vec<Slot>, members: u32) -> Bytes {
     rewrite_members(&mut slots, |member, before| {
         (member + members - std::mem::replace(before, member)) % members
     });
-    let packed = lz4::block::compress(&Slots { slots }.encode_to_vec(), None, true);
-    packed.expect("lz4 takes up to 2 GB").into()
+    compress(&Slots { slots })
 }
 
 pub(crate) fn unpack(packed: &[u8], members: u32) -> Result<Vec<Slot>, Corrupt> {
-    let fits =
-        packed.first_chunk().is_some_and(|&len| u32::from_le_bytes(len) as usize <= MAX_BYTES);
-    let bytes = (fits && members > 0).then(|| lz4::block::decompress(packed, None).ok()).flatten();
+    let bytes = decompress(packed, MAX_BYTES).filter(|_| members > 0);
     let slots = bytes.and_then(|bytes| Slots::decode(&bytes[..]).ok());
     let mut slots = slots.ok_or(Corrupt("its slots do not unpack"))?.slots;
     rewrite_members(&mut slots, |distance, before| {

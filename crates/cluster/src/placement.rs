@@ -49,6 +49,9 @@ pub(crate) struct Placement {
     /// See [`Roster::is_migrated`](tidemark_bundle::Roster::is_migrated).
     #[prost(bool, tag = "13")]
     pub is_migrated: bool,
+    /// Stands for `sources` in storage. Always empty in memory.
+    #[prost(bytes = "bytes", tag = "14")]
+    pub packed_sources: Bytes,
 }
 
 /// A node that has left, or is about to, and is expected back.
@@ -226,6 +229,10 @@ impl Placement {
         if !packed.is_empty() {
             placement.slots = packed_slots::unpack(&packed, placement.members.len() as u32)?;
         }
+        let packed = std::mem::take(&mut placement.packed_sources);
+        if !packed.is_empty() {
+            placement.sources = packed_slots::unpack_sources(&packed)?;
+        }
         placement.check().map(|()| placement)
     }
 
@@ -234,6 +241,7 @@ impl Placement {
         let mut stored = Self { format_number: Format::NEWEST.number(), ..self.clone() };
         let slots = std::mem::take(&mut stored.slots);
         stored.packed_slots = packed_slots::pack(slots, self.members.len() as u32);
+        stored.packed_sources = packed_slots::pack_sources(std::mem::take(&mut stored.sources));
         encode_in(Format::NEWEST, &stored)
     }
 
@@ -323,6 +331,25 @@ impl Placement {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_thousand_nodes_with_all_slots_can_be_founded_anew_twice_in_a_row() {
+        let id =
+            |number: u64| MemberId { born: 1, random: number.wrapping_mul(0x9e37_79b9_7f4a_7c15) };
+        let member = |number| MemberEntry { id: id(number), ..MemberEntry::default() };
+        let slot = |number| Slot { primary: number % 1000, ..Slot::default() };
+        let mut placement = Placement {
+            format_number: Format::NEWEST.number(),
+            members: (0..1000).map(member).collect(),
+            slots: (0..MAX_SLOTS as u32).map(slot).collect(),
+            ..Placement::default()
+        };
+        let source = |number| crate::sources::source_of_all(id(number).into(), &placement);
+        placement.sources = (1000..3000).map(source).collect();
+        let bytes = placement.encode();
+        assert!(bytes.len() < 256 << 10, "{} bytes", bytes.len());
+        assert!(Placement::read(&bytes) == Ok(placement));
+    }
 
     #[test]
     fn a_placement_that_no_planner_could_have_written_is_corrupt() {

@@ -287,7 +287,11 @@ impl<'a> Planner<'a> {
             members = next.members.len(),
             "writing a placement"
         );
-        if let Some(object) = self.swap(placement::PATH, expected.as_ref(), next.encode()).await {
+        let bytes = next.encode();
+        if let Err(problem) = Placement::read(&bytes) {
+            return tracing::error!(%problem, "the next placement is too large; run fewer nodes");
+        }
+        if let Some(object) = self.swap(placement::PATH, expected.as_ref(), bytes).await {
             self.shared.apply_placement(object, 0);
         }
     }
