@@ -75,8 +75,10 @@ pub(crate) const JOB_BUCKETS: Range<usize> = 5..14;
 pub(crate) const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Added to a call that reads the bucket. It is longer than a node waits for object storage.
 pub(crate) const STORAGE_CALL_TIMEOUT: Duration = Duration::from_secs(65);
-/// Manifests that `stores` reads at once.
-pub(crate) const MAX_CONCURRENT_PEEKS: usize = 256;
+/// `stores` reads one manifest at once for each so much of a node's memory, within these bounds. They share their
+/// requests to storage, which take half a second in all, and each holds 4 KiB meanwhile.
+pub(crate) const MEMORY_PER_PEEK: u64 = 256 << 10;
+pub(crate) const CONCURRENT_PEEKS: (u64, u64) = (256, 16_000);
 
 /// How long a command waits for the other seeds once one has answered, to see that all are of one cluster.
 pub(crate) const OTHER_SEEDS_PATIENCE: Duration = Duration::from_millis(250);

@@ -12,7 +12,7 @@ use tidemark_rpc::CallError;
 use crate::AdminClient;
 use crate::admin_client::{MemberAddress, not_a_node};
 use crate::collect_reports::members;
-use crate::constants::{MAX_CONCURRENT_PEEKS, REPORT_TIMEOUT, STORAGE_CALL_TIMEOUT};
+use crate::constants::{CONCURRENT_PEEKS, MEMORY_PER_PEEK, REPORT_TIMEOUT, STORAGE_CALL_TIMEOUT};
 
 /// One store, as its manifests have it.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -75,8 +75,8 @@ impl StoreSummary {
 pub(crate) type Peeked = (PartitionId, Option<wire::Description>);
 
 impl AdminClient {
-    /// The stores of one job or of all, or just one store, in order. That takes two GETs and a listing for each
-    /// partition, and `progress` is told how many are done of how many.
+    /// The stores of one job or of all, or just one store, in order. That takes a listing for each partition
+    /// with files of its own, and `progress` is told how many are done of how many.
     pub async fn stores(
         &self,
         job: Option<&Name>,
@@ -141,7 +141,10 @@ impl AdminClient {
                 with_snapshots,
             )
         });
-        let peeks = peeks.buffered(MAX_CONCURRENT_PEEKS).enumerate();
+        let memory_bytes = reports.iter().map(|it| it.memory_bytes).min().unwrap_or(0);
+        let at_once =
+            (memory_bytes / MEMORY_PER_PEEK).clamp(CONCURRENT_PEEKS.0, CONCURRENT_PEEKS.1);
+        let peeks = peeks.buffered(at_once as usize).enumerate();
         peeks
             .map(|(done, peeked)| peeked.inspect(|_| progress(done + 1, count)))
             .try_collect()

@@ -6,9 +6,9 @@ use futures::TryFutureExt;
 use tidemark_env::Env;
 use tidemark_protocol::{Invalid, Name, PartitionId, Refusal, SnapshotId, wire};
 use tidemark_tree::{Forest, StoredPartition};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore};
 
-use crate::constants::LIST_TIMEOUT;
+use crate::constants::{FOLDERS_LISTED_AT_ONCE, LIST_TIMEOUT};
 use crate::corruption_log::CorruptionLog;
 use crate::refusals::{refusal, with_storage_timeout};
 
@@ -18,11 +18,14 @@ pub(crate) struct StoreLister {
     corruption: Arc<CorruptionLog>,
     /// One listing runs at a time, since the limit on the rate of GETs does not cover them.
     listing: Mutex<()>,
+    /// Peeks share their reads of bundles, but each lists its own partition's files, if it has any.
+    folders: Semaphore,
 }
 
 impl StoreLister {
     pub fn new(env: Env, forest: Forest, corruption: Arc<CorruptionLog>) -> Self {
-        Self { env, forest, corruption, listing: Mutex::default() }
+        let folders = Semaphore::new(FOLDERS_LISTED_AT_ONCE);
+        Self { env, forest, corruption, listing: Mutex::default(), folders }
     }
 
     pub async fn list(&self, list: wire::List) -> Result<wire::Listing, Refusal> {
@@ -51,7 +54,12 @@ impl StoreLister {
     ) -> Result<wire::Description, Refusal> {
         let (mut description, stored) = self.read(partition.clone(), with_snapshots).await?;
         let reported = self.corruption.objects_of(&partition);
-        let finding = self.forest.find_damaged_file(partition, stored, reported).map_err(refusal);
+        let finding = async {
+            let _turn = self.folders.acquire().await;
+            Box::pin(self.forest.find_damaged_file(partition, stored, reported))
+                .await
+                .map_err(refusal)
+        };
         // The log may be trimmed up to this offset, and has the only copy of a damaged file's rows.
         if description.durable > 0
             && let Some(path) = with_storage_timeout(&self.env, LIST_TIMEOUT, finding).await?
