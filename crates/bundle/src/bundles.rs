@@ -228,7 +228,8 @@ impl Bundles {
         Some(piece)
     }
 
-    /// Has bundles follow each other faster for a moment, since a task waits for its flushes.
+    /// Has bundles follow each other faster for a moment, since a task waits for a claim, an open or its flushes. Call
+    /// it before the commit.
     pub fn hurry(&self) {
         self.writer().into_iter().for_each(|writer| writer.hurry());
     }

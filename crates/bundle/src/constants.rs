@@ -6,7 +6,7 @@ use std::time::Duration;
 
 /// A member writes one bundle in this time, on average. That costs $57 a month at S3's prices.
 pub(crate) const COMMIT_INTERVAL: Duration = Duration::from_millis(500);
-/// The same while a task waits for its flushes, and for how long after it has last said so. Otherwise a replay would
+/// The same while a task waits for an open or for its flushes, and for how long after it has last said so. Otherwise a replay would
 /// get through no more than two tails a second.
 pub(crate) const HURRIED_INTERVAL: (Duration, Duration) =
     (Duration::from_millis(100), Duration::from_secs(1));

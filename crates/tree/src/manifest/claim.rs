@@ -64,6 +64,7 @@ pub async fn claim(
     let bytes =
         entry.map(|_| version.to_manifest().encode(&io.paths.partition, io.resources.env.random()));
     if let Some(bytes) = &bytes {
+        bundles.hurry();
         stage(&claim, &version, bytes, &[])?.confirmed().await?;
     }
     Ok(Claimed { version, bytes, missing, claim })
