@@ -49,10 +49,11 @@ impl Shared {
         if let Some(router) = routers.get(task) {
             return router.clone();
         }
-        if routers.len() >= MAX_ROUTES {
+        if routers.len() >= MAX_ROUTES && routers.len().is_multiple_of(MAX_ROUTES / 16) {
             routers.retain(|_, router| Arc::strong_count(router) > 1);
         }
-        let of_job = routers.values().find(|router| router.task.job == task.job);
+        let next = routers.range(TaskId { index: 0, ..task.clone() }..).next();
+        let of_job = next.map(|(_, router)| router).filter(|router| router.task.job == task.job);
         let read_reporter = of_job.map(|router| router.read_reporter.clone()).unwrap_or_default();
         let router = Arc::new(Router::new(self.nodes.clone(), task.clone(), read_reporter));
         routers.insert(task.clone(), router.clone());

@@ -14,6 +14,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidemark_env::{Env, Instant};
+use tidemark_limits::TokenBucket;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{PartitionId, Reason, TaskId};
 use tidemark_rpc::{CallError, Lane, Network, PackedRead, Peer, Peers, ReadCall, StoreHandle};
@@ -22,7 +23,9 @@ use tokio::sync::watch;
 use super::failure_detector::FailureDetector;
 use super::liveness::Liveness;
 use super::relay::Reach;
-use crate::constants::{LOCATE_STAGGER, LOCATE_TIMEOUT, MAX_MEMBERS, PROBE_PAUSE};
+use crate::constants::{
+    LOCATE_STAGGER, LOCATE_TIMEOUT, MAX_MEMBERS, PROBE_PAUSE, RELOCATE_AFTER, RELOCATES_OF_A_NODE,
+};
 use crate::error::reason;
 use crate::metrics::Metric;
 
@@ -37,9 +40,15 @@ pub(crate) struct Node {
     probed: AtomicBool,
     /// Held by the one standing watch that asks whether it is well.
     pub(super) lookout: tokio::sync::Mutex<()>,
+    /// Paces the tasks that ask whether it still is their primary.
+    doubts: Mutex<TokenBucket>,
 }
 
 impl Node {
+    pub(super) fn take_turn_to_ask(&self, now: Instant) -> bool {
+        self.doubts.lock().try_take(now, RELOCATE_AFTER / RELOCATES_OF_A_NODE, RELOCATE_AFTER)
+    }
+
     pub(crate) fn is_suspect(&self) -> bool {
         self.liveness.is_suspect()
     }
@@ -109,6 +118,7 @@ impl Nodes {
             lapsed: AtomicBool::new(false),
             probed: AtomicBool::new(false),
             lookout: tokio::sync::Mutex::default(),
+            doubts: Mutex::default(),
         });
         by_address.insert(address.into(), node.clone());
         node

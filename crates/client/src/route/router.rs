@@ -149,15 +149,27 @@ impl Router {
         known.cluster != self.nodes.cluster() || known.version < version
     }
 
+    /// Locates the task again, if that may tell it anything. The tasks of one primary take turns to ask, and the others
+    /// do only once that has shown a newer placement.
+    async fn refresh_in_turn(self: &Arc<Self>) {
+        let newest = *self.nodes.newest_placement.borrow();
+        let has_turn = |primary: &Arc<Node>| primary.take_turn_to_ask(self.env().now());
+        if self.is_behind(newest) || self.route().primary.as_ref().is_none_or(has_turn) {
+            _ = self.refresh().await;
+        }
+    }
+
     /// Completes once the task's primary is no longer `primary`, looking from `quiet` on.
     pub(crate) async fn moved(self: &Arc<Self>, primary: Option<&Arc<Node>>, quiet: Duration) {
-        self.env().sleep(quiet).await;
+        let env = self.env();
+        env.sleep(quiet).await;
+        let mut newest = self.nodes.newest_placement.subscribe();
         loop {
-            _ = self.refresh().await;
+            self.refresh_in_turn().await;
             if self.route().primary.as_ref().map(Arc::as_ptr) != primary.map(Arc::as_ptr) {
                 return;
             }
-            self.env().sleep(self.env().jitter(RELOCATE_AFTER)).await;
+            _ = env.timeout(env.jitter(RELOCATE_AFTER), newest.changed()).await;
         }
     }
 
@@ -264,7 +276,7 @@ impl Router {
         };
         backoff.wait(self.env()).await;
         if may_have_moved {
-            _ = self.refresh().await;
+            self.refresh_in_turn().await;
         }
     }
 
