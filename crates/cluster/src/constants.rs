@@ -120,6 +120,8 @@ pub(crate) const TASK_LOAD: u64 = 10;
 /// The window of the moving average of a slot's load. It is the default flush age: a task's reads
 /// move from the node to its tail as that fills, and come back at each flush.
 pub(crate) const LOAD_WINDOW: Duration = Duration::from_secs(60);
+/// While nothing moves, a member measures no more of its tasks than this, but all of them four times in a window.
+pub(crate) const MEASURED_TASKS_PER_S: usize = 1000;
 /// The resolution of that window.
 pub(crate) const LOAD_BUCKET: Duration = Duration::from_secs(4);
 /// Work is never divided by less time than this.

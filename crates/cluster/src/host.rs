@@ -74,11 +74,11 @@ pub enum ProbeOutcome {
 
 /// The node, as the cluster sees it.
 pub trait Host: Send + Sync + 'static {
-    /// Every loaded task that it is the primary of, or is handing over. Called at each renewal, with
+    /// Every loaded task that it is the primary of, or is handing over. Called at a renewal, with
     /// no lock held.
     fn report(&self) -> Vec<TaskReport>;
 
-    /// Called at each renewal too.
+    /// Called at each renewal.
     fn room(&self) -> Room {
         Room::default()
     }

@@ -135,7 +135,9 @@ impl Renewer<'_> {
             )
         };
         self.note_bundles(&bundles);
-        if let Some(member) = placement.index_of(self.id) {
+        if let Some(member) = placement.index_of(self.id)
+            && self.tracker.is_due(env.now(), &placement)
+        {
             let is_in_trouble = self.shared.review.lock().trouble() != Trouble::None;
             self.tracker.measure(env.now(), &placement, member, self.host.report(), is_in_trouble);
         }

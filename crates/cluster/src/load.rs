@@ -9,8 +9,8 @@ use tidemark_protocol::TaskId;
 
 use crate::TaskReport;
 use crate::constants::{
-    LOAD_WINDOW, SLOWEST_WARMING_BYTES_PER_S, TASK_LOAD, THROTTLED_AFTER, THROTTLED_FOR,
-    TROUBLED_WARMING_TIMEOUT, UNBEGUN_PERCENT, UNLOADED_GRACE, WARMING_TIMEOUT,
+    LOAD_WINDOW, MEASURED_TASKS_PER_S, SLOWEST_WARMING_BYTES_PER_S, TASK_LOAD, THROTTLED_AFTER,
+    THROTTLED_FOR, TROUBLED_WARMING_TIMEOUT, UNBEGUN_PERCENT, UNLOADED_GRACE, WARMING_TIMEOUT,
 };
 use crate::placement::{Move, Placement, Slot};
 use crate::windowed_mean::WindowedMean;
@@ -18,6 +18,8 @@ use crate::windowed_mean::WindowedMean;
 #[derive(Default)]
 pub(crate) struct LoadTracker {
     measured: Instant,
+    /// The placement's version at that time.
+    version: u64,
     /// Each task's count of work at that time.
     work: BTreeMap<TaskId, u64>,
     slots: BTreeMap<u32, SlotLoad>,
@@ -49,6 +51,17 @@ struct SlotLoad {
 }
 
 impl LoadTracker {
+    /// A measurement visits every task. So with thousands of them, a renewal mostly repeats the last one's loads.
+    pub fn is_due(&self, now: Instant, placement: &Placement) -> bool {
+        let is_changing = |it: &SlotLoad| it.moving.is_some() || it.unfilled_percent > 0;
+        let pause = Duration::from_secs((self.work.len() / MEASURED_TASKS_PER_S) as u64);
+        // What a lease says of a move counts for the placement that it names.
+        placement.version != self.version
+            || now - self.measured >= pause.min(LOAD_WINDOW / 4)
+            || self.is_throttled()
+            || self.slots.values().any(is_changing)
+    }
+
     pub fn measure(
         &mut self,
         now: Instant,
@@ -58,6 +71,7 @@ impl LoadTracker {
         is_in_trouble: bool,
     ) {
         let elapsed = now - std::mem::replace(&mut self.measured, now);
+        self.version = placement.version;
         if !tasks.iter().any(|report| report.storage_gets_queued) {
             self.last_without_queued_gets = now;
         } else if now - self.last_without_queued_gets >= THROTTLED_AFTER || self.is_throttled() {

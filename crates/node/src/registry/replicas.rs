@@ -225,6 +225,12 @@ impl Registry {
         })
     }
 
+    /// Whether all replicas were wanted at their last review, none has come since, and none lacks room.
+    pub fn is_calm(&self) -> bool {
+        let has_unknown = self.unknown.lock().total() > 0;
+        !has_unknown && !self.is_overgrown() && self.shortage.lock().is_over()
+    }
+
     /// Evicts replicas for the sake of the primaries that were refused since the last call, or because
     /// they have outgrown the node.
     pub fn reclaim(&self) {

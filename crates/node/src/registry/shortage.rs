@@ -39,6 +39,13 @@ impl Shortage {
         self.yielding.get(job).is_some_and(|&primaries_too| primaries_too || !is_primary)
     }
 
+    /// Whether nobody has been refused, or has to give way.
+    pub fn is_over(&self) -> bool {
+        let has_refusals = !self.refused.is_empty() || !self.lack_files.is_empty();
+        let has_bars = self.reviews_left > 0 || !self.barred.is_empty();
+        !(has_refusals || has_bars || self.is_full || self.was_overgrown)
+    }
+
     pub fn is_large(&self, job: &Name) -> bool {
         self.large.contains(job)
     }
