@@ -54,7 +54,10 @@ pub(crate) const MIRROR_KEPT: Duration = Duration::from_secs(30);
 /// Pieces that nobody waits for are read with their neighbours, in ranges of this size.
 pub(crate) const WINDOW_BYTES: u64 = 1 << 20;
 /// So many of those are kept, with so many bytes, each for at most this long.
-pub(crate) const WINDOWS_KEPT: (usize, usize, Duration) = (256, 16 << 20, Duration::from_secs(5));
+pub(crate) const WINDOWS_KEPT: (u64, u64, Duration) = (256, 16 << 20, Duration::from_secs(5));
+/// And as many again for each so much memory beyond [`FULL_BUFFERS_FROM`], up to that many times. A larger node takes
+/// over more partitions, whose pieces it reads in no order.
+pub(crate) const MORE_WINDOWS: (u64, u64) = (256 << 20, 16);
 
 /// With a smaller memory budget than this, windows and [`COPIED_BYTES`] shrink with it, by at most that factor.
 pub(crate) const FULL_BUFFERS_FROM: (u64, u64) = (512 << 20, 16);

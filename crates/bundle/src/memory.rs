@@ -5,7 +5,9 @@ use std::sync::OnceLock;
 use futures::future::BoxFuture;
 use tidemark_env::Env;
 
-use crate::constants::{FIRST_READ_BYTES, FULL_BUFFERS_FROM, INDEX_COPIES, ROOM_RETRIES};
+use crate::constants::{
+    FIRST_READ_BYTES, FULL_BUFFERS_FROM, INDEX_COPIES, MORE_WINDOWS, ROOM_RETRIES,
+};
 use crate::error::Error;
 
 /// What has been taken of a memory budget. It is given back when this is dropped.
@@ -30,6 +32,12 @@ impl Memory {
         let (full_bytes, most_part) = FULL_BUFFERS_FROM;
         let part = self.budget.get().map_or(1, |(size, _)| full_bytes.div_ceil(*size.max(&1)));
         bytes / part.next_power_of_two().min(most_part)
+    }
+
+    /// How many times the usual number of windows a large node keeps.
+    pub fn windows_factor(&self) -> u64 {
+        let beyond = self.budget.get().map_or(0, |it| it.0.saturating_sub(FULL_BUFFERS_FROM.0));
+        (1 + beyond / MORE_WINDOWS.0).min(MORE_WINDOWS.1)
     }
 
     /// To fetch and decode that much of a bundle. The budget learns by measuring what stays afterwards.

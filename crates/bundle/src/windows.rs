@@ -1,7 +1,7 @@
 //! Reads of pieces that nobody waits for. A standby or a successor wants most pieces of a bundle, and at about the
 //! same time, so they share one GET.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -21,21 +21,44 @@ pub(crate) struct Windows {
     env: Env,
     storage: Storage,
     pub memory: Arc<Memory>,
-    /// Oldest first.
-    kept: Mutex<VecDeque<Window>>,
+    kept: Mutex<Kept>,
 }
 
-struct Window {
-    path: String,
-    start: u64,
-    began: Instant,
-    fetch: Fetch,
+/// A bundle's path, and an offset in it.
+type Start = (String, u64);
+
+#[derive(Default)]
+struct Kept {
+    fetches: BTreeMap<Start, Fetch>,
+    /// When each began, oldest first.
+    order: VecDeque<(Instant, Start)>,
 }
 
-impl Window {
-    /// 0 until it has come.
-    fn size_bytes(&self) -> usize {
-        self.fetch.peek().into_iter().flatten().map(Bytes::len).sum()
+/// 0 until it has come.
+fn size_bytes(fetch: &Fetch) -> u64 {
+    fetch.peek().into_iter().flatten().map(|it| it.len() as u64).sum()
+}
+
+impl Kept {
+    fn find(&mut self, start: &Start, now: Instant) -> Option<Fetch> {
+        self.expire(now);
+        let fetch = self.fetches.get(start)?.clone();
+        if fetch.peek().is_some_and(Result::is_err) {
+            self.fetches.remove(start);
+            self.order.retain(|(_, other)| other != start);
+            return None;
+        }
+        Some(fetch)
+    }
+
+    fn expire(&mut self, now: Instant) {
+        while self.order.front().is_some_and(|(began, _)| now - *began >= WINDOWS_KEPT.2) {
+            self.pop();
+        }
+    }
+
+    fn pop(&mut self) -> Option<Fetch> {
+        self.fetches.remove(&self.order.pop_front()?.1)
     }
 }
 
@@ -61,39 +84,34 @@ impl Windows {
     }
 
     pub fn has(&self, path: &str, offset: u64) -> bool {
-        self.expire();
         let start = offset - offset % self.memory.scaled(WINDOW_BYTES);
-        self.kept.lock().iter().any(|it| it.start == start && it.path == path)
+        self.kept.lock().find(&(path.into(), start), self.env.now()).is_some()
     }
 
     /// Frees the memory of those that are old.
     pub fn expire(&self) {
-        let now = self.env.now();
-        let has_failed = |it: &Window| it.fetch.peek().is_some_and(Result::is_err);
-        self.kept.lock().retain(|it| now - it.began < WINDOWS_KEPT.2 && !has_failed(it));
+        self.kept.lock().expire(self.env.now());
     }
 
     fn fetch(&self, path: &str, range: Range<u64>) -> Fetch {
-        let (start, most_bytes) = (range.start, self.memory.scaled(WINDOWS_KEPT.1 as u64) as usize);
-        self.expire();
-        let mut kept = self.kept.lock();
-        if let Some(window) = kept.iter().find(|it| it.start == start && it.path == path) {
-            return window.fetch.clone();
+        let (start, now, mut kept) = ((path.into(), range.start), self.env.now(), self.kept.lock());
+        if let Some(fetch) = kept.find(&start, now) {
+            return fetch;
         }
         let (storage, object) = (self.storage.clone(), path.to_owned());
         let get = async move { storage.get_range(&object, range, || async { true }).await };
         let fetch = self.env.spawn_on(Pool::Storage, get).shared();
-        let mut kept_bytes: usize = kept.iter().map(Window::size_bytes).sum();
-        while kept.len() >= WINDOWS_KEPT.0 || kept_bytes > most_bytes {
-            kept_bytes = kept_bytes
-                .saturating_sub(kept.pop_front().map_or(kept_bytes, |it| it.size_bytes()));
+        let times = self.memory.windows_factor();
+        let (most, most_bytes) =
+            (times * WINDOWS_KEPT.0, times * self.memory.scaled(WINDOWS_KEPT.1));
+        let mut kept_bytes: u64 = kept.fetches.values().map(size_bytes).sum();
+        while (kept.order.len() as u64 >= most || kept_bytes > most_bytes)
+            && let Some(oldest) = kept.pop()
+        {
+            kept_bytes = kept_bytes.saturating_sub(size_bytes(&oldest));
         }
-        kept.push_back(Window {
-            path: path.into(),
-            start,
-            began: self.env.now(),
-            fetch: fetch.clone(),
-        });
+        kept.fetches.insert(start.clone(), fetch.clone());
+        kept.order.push_back((now, start));
         fetch
     }
 }

@@ -17,6 +17,8 @@ use tokio::sync::Notify;
 use super::plan::Urgency;
 use crate::resources::{Counter, Resources};
 
+/// A smaller download costs less than to ask whether it slows reads, which visits the counters of all jobs.
+const LEAST_YIELDING_BYTES: u64 = 16 << 10;
 /// The least and the most bytes of downloads that fill the disk cache at once. At 80 MB/s for each
 /// request, the most is 2.5 GB/s in files of the default size.
 const FILL_WINDOW_BYTES: RangeInclusive<u64> = 1 << 20..=1 << 30;
@@ -101,7 +103,9 @@ impl FillBudget {
         }
         let permit = FillPermit { budget: self.clone(), size_bytes, began: self.env.now() };
         // Reads gain more from these downloads than they lose.
-        let yields = urgency != Urgency::Reads && self.slows_reads(resources).await;
+        let yields = urgency != Urgency::Reads
+            && size_bytes >= LEAST_YIELDING_BYTES
+            && self.slows_reads(resources).await;
         let limits =
             [resources.config.fill_bytes_per_s, yields.then_some(YIELDING_FILL_BYTES_PER_S)];
         if let Some(bytes_per_s) = limits.into_iter().flatten().min() {
