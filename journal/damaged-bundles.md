@@ -31,6 +31,44 @@ A partition that only the lost bundle names, and that has no object of its own, 
 
 **What it costs.** Two lost objects used to stop one partition. They can now stop all of a node's, until an operator acts.
 
+## A head that cannot be read at a founding
+
+A founder reads every member's head for its terms. So one head with two corrupt copies kept all nodes from joining after a restart of all.
+
+| option | why not |
+| --- | --- |
+| Found the cluster, and make that member a source of all slots. | Nodes join, and every slot is refused all the same. With a lost placement the new terms may also be below that head's, so to put it back would roll slots back later. |
+| Go by the other heads: a slot that one of them has is taken from there. | An idle member's head still has the slots that it gave away. |
+| Stop only the partitions that the lost bundle had. | Nothing else tells which those are. If each bundle said when each slot last changed, a loss in the middle of a chain would spare the quiet slots, but a lost head or base would not. Not built. |
+| **Go by the last placement.** The member stays a source of the slots for which that names it. | Chosen, as the rule `KnownLoss`. Those slots are refused as after its death alone, and no other node's. |
+
+The placement may be an old copy. So it counts only if it has a cluster's id, no head or name shows a later version, and one of three things covers the lost head: the member had left by that placement,
+its lease reported that bundle, or the bundle before can be read. Otherwise the founder waits, as before. One case gets past that: old copies of both the placement and the leases, and a doubly corrupt head that is the only trace of any move since.
+
+The model has the rule, and a tenth scenario of 3.5 million states, with a placement that is either the last or lost. It does not model how an old copy is told from the last.
+Writing it showed a gap in `give-up-bundle`: a slot that only the lost head had claimed, and whose sources had let go of it, was not listed. That was found by reading, and has no test.
+
+## A head that no lease has reported
+
+If both copies of a dead member's last bundle are *deleted* before its takeover, and its lease had not yet reported that bundle, the one before passes for the head. Corrupt copies are noticed. **This stays open.**
+
+Clients do act on such a commit, since they are told of it a second before a lease is. By reading:
+
+| what was in it | what the client has done | what it meets afterwards |
+| --- | --- | --- |
+| a flush | dropped its tail, and perhaps trimmed its log | The node is below its floor. It replays, or stops with an error if the log has lost those records. |
+| a snapshot | completed a checkpoint | `UnknownSnapshot` at a restore |
+| an open | begun to write under that epoch | A refusal of its next segment. But the previous owner's epoch is valid again until the next open. |
+| a drop, or a release | told its caller | **Nothing.** The store or the snapshot is back. |
+
+A successor sees the same bucket whether the bundle was lost or never written. So only a third record can make it an error, and that must be written after both copies, or a crash in between would refuse sound slots.
+
+| the third record | why not |
+| --- | --- |
+| An empty object after each bundle, beside the look for the seal | It is a new kind of object, with its own deletion, and $26 a month more for each busy node, by calculation. Whatever deletes the two newest objects, such as a restore of the bucket to a point in time, takes it too. |
+| The lease, renewed before anybody is told | GCS takes one write a second to it, so each open and snapshot would wait that long. |
+| The standby's memory | It hears of a commit after the owner does, and forgets at a restart. It would narrow the window, and not close it. |
+
 ## A dropped job's bytes
 
 A manifest has each file's first and last key. Retention counted only pieces as waste, so a bundle that was kept for another job's live pieces kept a dropped job's manifests for ever.
