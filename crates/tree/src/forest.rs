@@ -225,9 +225,11 @@ impl Forest {
         *self.resources.refused_at.lock() = Some(self.resources.env.now());
     }
 
-    /// Counts a flush that is to come, unless the node has no disk cache and too few GETs to merge it.
-    pub fn try_count_flush(&self) -> bool {
-        self.has_disk() || self.resources.gets.try_count_flush()
+    /// Counts a flush of `size_bytes` that is to come, unless the node has no disk cache and too few GETs to merge
+    /// so small a one.
+    pub fn try_count_flush(&self, size_bytes: u64) -> bool {
+        let share = size_bytes as f64 / self.unflushed_room_bytes() as f64;
+        self.has_disk() || self.resources.gets.try_count_flush(share)
     }
 
     /// Notes that a read was refused, since too many wait for object storage. They may all be waiting for

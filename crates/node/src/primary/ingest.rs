@@ -62,6 +62,8 @@ pub(crate) struct CheckedAppend {
     members: Vec<wire::Member>,
     /// The owner's tails are full.
     is_blocked: bool,
+    /// The end of what the owner has committed.
+    committed: Offset,
 }
 
 impl CheckedAppend {
@@ -88,7 +90,14 @@ impl CheckedAppend {
             snapshot: NewSnapshot::from_wire(append)?,
             members: append.members.clone(),
             is_blocked: append.backlog.is_some_and(|backlog| backlog.blocked),
+            committed: Offset(append.backlog.map_or(0, |it| it.committed).max(append.end)),
         })
+    }
+
+    /// Its size with all that waits behind it in the owner's tail, if those records are like its own.
+    fn backlog_bytes(&self) -> u64 {
+        let [own, all] = [self.end, self.committed].map(|end| end.0 - self.start.0);
+        (self.records.bytes().len() as u64).saturating_mul(all) / own.max(1)
     }
 
     /// Whether the owner waits for it to be durable.
@@ -213,20 +222,17 @@ impl Ingest {
         if !stall.is_zero() {
             self.env.sleep(stall.min(MAX_WRITE_STALL)).await;
         }
-        let lacks_gets = begins_flush && !self.forest.try_count_flush();
-        if self.forest.unflushed_share() >= MEMORY_PRESSURE_FRACTION {
+        let is_pressed = self.forest.unflushed_share() >= MEMORY_PRESSURE_FRACTION;
+        if is_pressed {
             self.pressure.high.notify_one();
-            // Here it would be flushed early, as a tiny run. In the owner's tail it grows for free.
-            let (job_bytes, all_bytes) = primary.writer.unflushed_bytes_of_job_and_node();
-            let is_large_job = job_bytes > all_bytes / UNFLUSHED_LEFT_PART;
-            if lacks_gets && is_large_job && !append.is_awaited() {
-                let message = "the node has too little memory and too few GETs for more flushes";
-                return Err(Refusal::new(Reason::Busy, message));
-            }
         }
         if own_bytes >= self.fair_share_bytes(primary) {
             if append.is_awaited() {
                 self.forest.note_refused_segment();
+            }
+            // With nowhere to spill, the node takes in no more than its memory for each flush's time.
+            if !self.forest.has_disk() {
+                primary.writer.hurry();
             }
             self.pressure.exhausted.notify_waiters();
             if !(append.is_blocked && self.wait_for_room(primary).await) {
@@ -236,6 +242,16 @@ impl Ingest {
         }
         if stall > MAX_WRITE_STALL {
             return Err(Refusal::new(Reason::Busy, "the partition's compactions are behind"));
+        }
+        // Last, so that a segment which is refused anyway takes no other's turn.
+        let lacks_gets = begins_flush && !self.forest.try_count_flush(append.backlog_bytes());
+        if is_pressed && lacks_gets && !append.is_awaited() {
+            // Here it would be flushed early, as a tiny run. In the owner's tail it grows for free.
+            let (job_bytes, all_bytes) = primary.writer.unflushed_bytes_of_job_and_node();
+            if job_bytes > all_bytes / UNFLUSHED_LEFT_PART {
+                let message = "the node has too little memory and too few GETs for more flushes";
+                return Err(Refusal::new(Reason::Busy, message));
+            }
         }
         Ok(())
     }

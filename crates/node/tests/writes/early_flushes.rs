@@ -92,3 +92,41 @@ async fn without_a_disk_they_come_no_faster_than_gets_can_merge_them_and_all_is_
     assert!(took < COMMIT_EVERY * COMMITS as u32 * 5 / 4, "{took:?}");
     assert!(flushes < took.as_secs() * u64::from(GETS_PER_S) * 2 / 3, "{flushes} in {took:?}");
 }
+
+/// The quiet ones alone would use up the flushes that the GETs allow.
+#[tokio::test(start_paused = true)]
+async fn without_a_disk_a_busy_partition_keeps_up_beside_many_quiet_ones() {
+    const COMMITS: u64 = 600;
+    const COMMIT_EVERY: Duration = Duration::from_millis(100);
+    let env = &Env::seeded(1);
+    let link = SharedLink::new(env, 1 << 30);
+    let mut config = Config::new("node".into());
+    (config.tree.memory_bytes, config.tree.gets_per_s) = (32 << 20, 60);
+    let rig =
+        Rig::start_as(config, env.clone(), Storage::new(env.clone(), link.clone()), None).await;
+    let partitions = join_all((0..150).map(|task| open(&rig, task))).await;
+    link.latency_ms.store(100, Relaxed);
+    let began = env.now();
+    // As an owner sends: up to a message at a time, and one commit after a refusal. Gives its longest lag in commits.
+    let send_tail = async |(task, partition): (usize, Option<wire::Partition>)| {
+        let commit_bytes = if task == 0 { 100_000 } else { 2_000 };
+        let (mut applied, mut lag, mut was_refused) = (0, 0, false);
+        while applied < COMMITS {
+            let committed = (env.now() - began).div_duration_f64(COMMIT_EVERY) as u64 + 1;
+            let most = if was_refused { 1 } else { (1 << 20) / commit_bytes };
+            let (end, committed) = (committed.min(applied + most), committed.min(COMMITS));
+            let append = segment(1, applied, end, &["key"], ((end - applied) * commit_bytes) as _);
+            let backlog = Some(wire::Backlog { committed, blocked: false });
+            let append = wire::Append { partition: partition.clone(), backlog, ..append };
+            lag = lag.max(committed - applied);
+            was_refused = rig.append(append).await.is_some();
+            applied = if was_refused { applied } else { end };
+            if was_refused || applied >= committed {
+                env.sleep(COMMIT_EVERY + env.jitter(4 * COMMIT_EVERY)).await;
+            }
+        }
+        lag
+    };
+    let lags = join_all(partitions.into_iter().enumerate().map(send_tail)).await;
+    assert!(lags[0] < 50 && lags.iter().all(|&lag| lag < COMMITS / 3), "{lags:?}");
+}

@@ -166,7 +166,8 @@ impl CompactionScheduler {
         let is_quick = |due: &&[Arc<Run>]| {
             let is_at_hand = match resources.disk {
                 Some(_) => due.iter().flat_map(|run| &run.files).all(|file| file.is_on_disk()),
-                None => !resources.gets.is_scarce(),
+                // It would wait for its GETs with the memory of its segments.
+                None => !resources.gets.is_scarce() && !resources.gets.is_used_up(),
             };
             is_at_hand
                 && input_bytes(due) + bytes <= MAX_MERGING_FLUSH_BYTES

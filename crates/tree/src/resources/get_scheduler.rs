@@ -33,6 +33,8 @@ const BACKGROUND_QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
 const FLUSH_GETS_PARTS: (u32, u32) = (3, 4);
 /// They may be this far ahead of that rate.
 const FLUSH_BURST: Duration = Duration::from_millis(250);
+/// About how long a flush holds its memory: for its run, its image and its commit.
+const FLUSH_TIME: Duration = Duration::from_secs(1);
 
 /// Young runs are worth keeping in memory once a GET for each would take this part of the budget.
 const YOUNG_RUN_GETS_PART: u32 = 16;
@@ -177,12 +179,16 @@ impl GetScheduler {
         self.interval
     }
 
-    /// Counts one more flush, unless the budget could not pay for merging so many.
-    pub fn try_count_flush(&self) -> bool {
+    /// Counts one more flush, which takes `memory_share` of the room for unflushed batches, unless the budget could
+    /// not pay for merging so many. Those that are large enough to keep that room in use at this rate go first.
+    /// Otherwise a busy partition would get no more flushes than a quiet one, and fall ever further behind.
+    pub fn try_count_flush(&self, memory_share: f64) -> bool {
         let (usual, starved) = FLUSH_GETS_PARTS;
         let part = if self.has_starved_reads(USED_UP_AFTER) { starved } else { usual };
         let cost = self.interval * part;
-        self.state.lock().flushes.try_take(self.env.now(), cost, cost + FLUSH_BURST)
+        let is_large = memory_share >= cost.div_duration_f64(FLUSH_TIME);
+        let burst = cost + if is_large { FLUSH_TIME } else { FLUSH_BURST };
+        self.state.lock().flushes.try_take(self.env.now(), cost, burst)
     }
 
     /// Counts the run of a small flush. Returns whether a GET for each would be much of the budget.

@@ -46,15 +46,12 @@ const ROW_CACHE_EIGHTHS: u64 = 7;
 const ROW_CACHE_EIGHTHS_WITH_DISK: u64 = 2;
 /// Without a disk cache, buffers wait rather than take this part of the budget from rows on probation.
 const DEAR_PROBATION_PART: u64 = 8;
-/// The room that protected rows have lately had shrinks by this part at each measurement, so by about
-/// 2% a second.
-const LASTING_ROOM_DECAY_PART: u64 = 1024;
 /// A kind of background work also holds no more than this many times what is still spare, so that it
 /// leaves some for the other kinds.
 const BUFFERS_FAIR_SHARE: FairShare = FairShare::new(2);
 /// Without a disk cache, the loads that end reads' misses may have this part of the ledger's reserve,
-/// out of the half that other buffers leave.
-const WARMING_RESERVE_PART: u64 = 4;
+/// out of the half that other buffers leave. So may flushes.
+const OWN_RESERVE_PART: u64 = 4;
 
 /// The part of the budget that young runs may take.
 const YOUNG_RUNS_PART: u64 = 8;
@@ -129,8 +126,6 @@ pub struct MemoryBudget {
     pub budget_bytes: u64,
     /// What the ledger left for the trees at the last [`MemoryBudget::fit`].
     offered_bytes: AtomicU64,
-    /// The most that [`MemoryBudget::calm_room_bytes`] has lately been.
-    lasting_room_bytes: AtomicU64,
     /// What the caches held at the last fit.
     evictable_bytes: AtomicU64,
     /// The rows' part of that.
@@ -177,7 +172,6 @@ impl MemoryBudget {
             row_eighths: if has_disk { ROW_CACHE_EIGHTHS_WITH_DISK } else { ROW_CACHE_EIGHTHS },
             budget_bytes,
             offered_bytes: u64::MAX.into(),
-            lasting_room_bytes: AtomicU64::default(),
             evictable_bytes: AtomicU64::default(),
             fitted_row_bytes: AtomicU64::default(),
             used_bytes: Default::default(),
@@ -243,11 +237,11 @@ impl MemoryBudget {
         let mut granted_bytes = self.granted_bytes.lock();
         let (held, reserve_bytes) = (held_bytes.load(Relaxed), self.ledger.reserve_bytes());
         let is_within_own_part =
-            granted_bytes[class as usize] + bytes <= reserve_bytes / WARMING_RESERVE_PART;
+            granted_bytes[class as usize] + bytes <= reserve_bytes / OWN_RESERVE_PART;
         let (share_bytes, leave_bytes) = match class {
-            // Or rows and the longer jobs of other classes would leave them one GET at a time, just
-            // when most trees wait for them.
-            Class::Read if !self.has_disk && is_within_own_part => (u64::MAX, 0),
+            // Or rows and the longer jobs of other classes would leave them one request at a time,
+            // just when most trees wait for them.
+            Class::Read | Class::Flush if !self.has_disk && is_within_own_part => (u64::MAX, 0),
             Class::Loan | Class::Read | Class::Flush | Class::CacheUpdate => {
                 (u64::MAX, reserve_bytes / 2)
             }
@@ -307,9 +301,6 @@ impl MemoryBudget {
         self.fitted_row_bytes.store(self.row_bytes(), Relaxed);
         let used_bytes = self.all_used_bytes() + block_bytes;
         self.offered_bytes.store(used_bytes.saturating_add_signed(spare_bytes), Relaxed);
-        let lasting_bytes = self.lasting_room_bytes.load(Relaxed);
-        let lasting_bytes = lasting_bytes - lasting_bytes / LASTING_ROOM_DECAY_PART;
-        self.lasting_room_bytes.store(lasting_bytes.max(self.calm_room_bytes()), Relaxed);
         self.make_room();
         self.check_index_filters();
         self.check_young_runs();
@@ -417,12 +408,9 @@ impl MemoryBudget {
         if self.has_disk {
             return self.cache_room_bytes() / 8 * self.row_eighths;
         }
-        // The working set takes the blocks' share and the headroom, and through a passing shortage a
-        // part of the reserve too.
+        // The working set takes the blocks' share and the headroom. Flushes need the reserve.
         let room_bytes = self.calm_room_bytes();
-        let lasting_bytes = (self.lasting_room_bytes.load(Relaxed))
-            .clamp(room_bytes, room_bytes + self.ledger.reserve_bytes() / 4 * 3);
-        let most_bytes = lasting_bytes + self.headroom_bytes();
+        let most_bytes = room_bytes + self.headroom_bytes();
         self.working_set_bytes().clamp(room_bytes / 8 * self.row_eighths, most_bytes)
     }
 

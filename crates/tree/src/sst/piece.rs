@@ -16,10 +16,6 @@ use crate::constants::MAX_PIECE_BYTES;
 use crate::error::Error;
 use crate::resources::Priority;
 
-/// Without a disk cache no larger file is a piece. Each miss would fetch all of it, and staging and copying it
-/// would take memory from rows. See journal/image-turns.md.
-const MAX_PIECE_BYTES_WITHOUT_DISK: usize = 32 << 10;
-
 impl Sst {
     /// Whether it is known to be one.
     pub fn is_piece(&self) -> bool {
@@ -55,10 +51,7 @@ impl Sst {
     /// False if the caller is to upload it as an object.
     pub(super) async fn stage_as_piece(&self, bytes: &[u8]) -> Result<bool, Error> {
         let (resources, partition) = (&self.io.resources, &self.io.paths.partition);
-        let most_bytes =
-            resources.disk.as_ref().map_or(MAX_PIECE_BYTES_WITHOUT_DISK, |_| usize::MAX);
-        let small =
-            self.bundles().filter(|_| bytes.len() <= resources.config.piece_bytes.min(most_bytes));
+        let small = self.bundles().filter(|_| bytes.len() <= resources.config.piece_bytes);
         let stage = |bundles: &Bundles| {
             // The piece is one copy, and its bundle another.
             let charge = resources.memory.try_charge_buffers(2 * bytes.len() as u64)?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use tidemark_limits::MemoryLedger;
 use tidemark_protocol::{Direction, KeyRange, Settings, Timestamp};
 use tidemark_tree::{Config, Row};
@@ -264,4 +264,21 @@ async fn a_node_that_is_out_of_memory_fetches_blocks_one_by_one() {
     let responses = responses_to_gets_that_wait(0).await;
     let single_blocks = responses.iter().filter(|&&(size_bytes, _)| size_bytes < 8 << 10);
     assert_eq!(single_blocks.count(), 19, "{responses:?}");
+}
+
+/// Rows and waiting requests may take the ledger down so far for long, and only flushes free the segments.
+#[tokio::test(start_paused = true)]
+async fn without_a_disk_flushes_run_side_by_side_in_the_last_half_of_the_reserve() {
+    const RESERVE_BYTES: u64 = 4 << 20;
+    let world = World::new(1);
+    let config = Config { ledger: MemoryLedger::new(2 * RESERVE_BYTES, RESERVE_BYTES), ..config() };
+    let node = world.node(&config, None);
+    let claim = async |task| node.tree_of(task).claim(&|| true).await.unwrap();
+    let writers = join_all((0..16).map(claim)).await;
+    config.ledger.take(RESERVE_BYTES * 3 / 2);
+    node.link.state.lock().upload_time = Duration::from_secs(1);
+    let began = world.env.now();
+    try_join_all(writers.iter().map(|writer| put(writer, 0..100))).await.unwrap();
+    let took = world.env.now() - began;
+    assert!(took < Duration::from_secs(4), "{took:?}");
 }
