@@ -256,7 +256,7 @@ either what was chosen or a target that was missed.
 | [a-terabyte](a-terabyte.md) | Do loading, recovery and the planner keep their proportions at 1 TB in three zones? | Every answer was right, and a death or a lost zone kept the rate. The planner moved too much: a wipe took 1.58 times its download, and no rolling restart was finished. Both are mended in a model of that cluster. |
 | [full-rate](full-rate.md) | Where does the time go at the full rate, on separate machines with real disks? | The cluster stops at 5.4M updates a second, waiting for disks with half its CPU idle. The slowest tasks fall behind long before. |
 | [two-thousand-tasks](two-thousand-tasks.md) | Do 48 nodes' disks now carry 2,000 tasks at 8 million updates a second? | They carry 7.8 million, with an eighth of the tasks behind. Bundles first had to stay in two stripes. |
-| [the-full-rate-on-a-terabyte](the-full-rate-on-a-terabyte.md) | Does the full rate hold on 1 TB through a death, a lost zone and a rolling restart? | Not known yet. |
+| [the-full-rate-on-a-terabyte](the-full-rate-on-a-terabyte.md) | Does the full rate hold on 1 TB through a death, a lost zone and a rolling restart? | Yes, with every row right. A lost zone put tasks up to 17 s behind. |
 | [where-the-time-goes](where-the-time-goes.md) | What did fewer disk reads do to the main number, and what limits it now? | Little: the cost comes with messages, and the workers are now the larger half. |
 | [pauses](pauses.md) | Why does a failover pause tasks, and why is a mass move slow? | Downloads counted twice, so nodes seemed short of memory and held reads back. A rare GET is left. Moves wait for their opens, and then for CPU. |
 | [peers](peers.md) | How fast can RocksDB and SlateDB be made to go? | No compression, and fewer hand-overs between threads. A row cache in the job gains 30% more. |
