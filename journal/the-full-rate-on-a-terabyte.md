@@ -10,7 +10,7 @@ One machine cannot tell: a bucket and two replicas take 2.6 TB. Machines have 24
 
 1. **The rate held, and every row is right.** In 21 minutes the job committed 99.97% of 1.5 million updates a second, and no task ended behind. None of 2.0 billion reads was wrong, and none of 7.04 billion rows was wrong or lost.
 2. **A node's death did not show.** A whole rolling restart, a zone at a time, took 110 s, and made no task more than 1.2 s late.
-3. **A lost zone did show.** The worst task was 17 s behind, and the job needed 37 s to catch up.
+3. **A lost zone did show.** The worst task was 17 s behind, and the job needed 40 s to catch up.
 4. **Read p99 was 43 ms beside a bare echo's 33,** with no fault. These machines cannot show 10.
 5. **The main number is 11,900 here,** half of that on one machine. A payment takes six and a half times its least CPU.
 
@@ -51,7 +51,7 @@ A request had under four payments, and 96 nodes were each a sixth busy, so most 
 | phase, in seconds | half | 90% | last | the limit | why the last was last |
 | --- | --- | --- | --- | --- | --- |
 | loading 1.8 TB of log, by task | 1,145 | 1,330 | 1,668 | 580; the set pace was 860 | Waiting for one stripe, and then more work: six times the mean state. |
-| claiming a lost zone's partitions, from the cut | 9 | 11 | 14 | 4.1, the lease and a write | The lease, and then cores that also filled disks. |
+| claiming a lost zone's partitions, from the cut | 9 | 10 | 14 | 4.1, the lease and a write | The lease, and then cores that also filled disks. |
 | a lost zone's nodes, until ready again | 27 | 31 | 35 | not counted | They fetched 159 GB that they had missed. |
 | the rolling restart, by node | 67 | 89 | 110 | 3 times a drain and a start, about 45 | Two nodes of one zone that share a task take turns. |
 | checking every row, by task | 102 | 155 | 473 | 111 | More work: eight times the mean state, in one stream. |
