@@ -50,6 +50,8 @@ pub struct ClusterSpec {
     pub env: Vec<(String, String)>,
     /// With these, the nodes use TLS and tokens.
     pub secrets: Option<Secrets>,
+    /// Whether each server takes the port that it last had in this folder, unless that is in use.
+    pub keeps_ports: bool,
 }
 
 impl ClusterSpec {
@@ -67,6 +69,7 @@ impl ClusterSpec {
             node_args: Vec::new(),
             env: Vec::new(),
             secrets: None,
+            keeps_ports: false,
         }
     }
 
@@ -107,7 +110,9 @@ impl ClusterSpec {
     fn server(&self, index: usize, command: [&str; 3], more: &[String]) -> ProcessSpec {
         let more = more.iter().map(|arg| arg.replace("{number}", &index.to_string()));
         let args = command.map(String::from).into_iter().chain(more);
-        ProcessSpec { server: true, ..self.process(&format!("{}-{index}", command[0]), args) }
+        let name = format!("{}-{index}", command[0]);
+        let port_file = self.keeps_ports.then(|| self.dir.join(format!("{name}.port")));
+        ProcessSpec { server: true, port_file, ..self.process(&name, args) }
     }
 }
 

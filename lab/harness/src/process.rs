@@ -37,6 +37,8 @@ pub struct ProcessSpec {
     pub log: PathBuf,
     /// A server gets `--listen` with a free port, and has started once it says `listening on`.
     pub server: bool,
+    /// Where a server's port is noted, so that a later start can take the same one.
+    pub port_file: Option<PathBuf>,
     /// Keeps its stdin and stdout for [`Process::take_pipes`].
     pub piped: bool,
     /// The cores that it may run on, by number. If there are none, it has those of its parent.
@@ -72,7 +74,8 @@ struct Life {
 impl Process {
     /// Starts a process. If a server does not come up, the error holds the end of its log.
     pub async fn start(spec: ProcessSpec) -> Result<Self> {
-        let port = spec.server.then(Port::reserve).transpose().context("no free port")?;
+        let reserve = || spec.port_file.as_deref().map_or_else(Port::reserve, Port::reserve_again);
+        let port = spec.server.then(reserve).transpose().context("cannot reserve a port")?;
         let life = Mutex::new(Life::begin(&spec, port.as_ref()).await?);
         Ok(Self(Arc::new(Shared { spec, port, life, restarting: Default::default() })))
     }

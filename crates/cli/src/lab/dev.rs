@@ -21,7 +21,8 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The folder for the cluster's state, its logs and cluster.json
+    /// The folder for the cluster's state, its logs and cluster.json. A later start in it has the same
+    /// state, and the same addresses unless they are in use
     #[arg(long, value_name = "DIR")]
     dir: PathBuf,
     /// How many store nodes to run
@@ -56,6 +57,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let spec = ClusterSpec {
         node_count: args.nodes.get(),
         node_args,
+        keeps_ports: true,
         s3_args: args.latency.iter().map(|latency| format!("--latency={latency}")).collect(),
         ..ClusterSpec::new(std::env::current_exe()?, std::path::absolute(&args.dir)?)
     };

@@ -7,8 +7,8 @@ use std::process::Output;
 use rustix::process::{Pid, Signal, kill_process, kill_process_group, test_kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
-use tidemark_harness::{ClusterSpec, Process};
-use tokio::net::TcpStream;
+use tidemark_harness::{ClusterSpec, Port, Process};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
 
 use crate::{BINARY, eventually, job};
@@ -83,6 +83,26 @@ async fn state_survives_ctrl_c_and_sigterm_and_both_stop_every_child() {
     job::check(dev.address("/nodes/1"), end, 100).await;
     job::write(dev.address("/nodes/1"), dev.address("/log"), 100..200).await;
     dev.stop(Signal::TERM).await;
+}
+
+#[tokio::test]
+async fn a_later_start_takes_the_noted_ports_but_for_one_that_is_in_use() {
+    let dir = TempDir::new().unwrap();
+    let note = |name| dir.path().join(format!("dev/{name}.port"));
+    // Reserved, so that no other test can get it meanwhile.
+    let free = Port::reserve().unwrap();
+    let taken = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    fs::create_dir(dir.path().join("dev")).unwrap();
+    fs::write(note("node-0"), free.address.port().to_string()).unwrap();
+    fs::write(note("node-1"), taken.local_addr().unwrap().port().to_string()).unwrap();
+
+    let dev = Dev::start(dir.path()).await;
+    assert_eq!(dev.address("/nodes/0"), free.address.to_string());
+    for (child, name) in CHILDREN.into_iter().zip(["s3-0", "log-0", "node-0", "node-1"]) {
+        let noted = fs::read_to_string(note(name)).unwrap();
+        assert_eq!(dev.address(child), format!("127.0.0.1:{}", noted.trim()));
+    }
+    assert_ne!(dev.address("/nodes/1"), taken.local_addr().unwrap().to_string());
 }
 
 #[tokio::test]
