@@ -284,7 +284,7 @@ pub enum LogError {
     #[error("the log has lost records or has changed: {0}")]
     Lost(String),
     /// The request is wrong, and would be wrong again.
-    #[error("the log refused the request: {0}")]
+    #[error("{0}")]
     Invalid(String),
     /// The login or the TLS handshake was refused, or the user lacks a right.
     #[error("the log refused the connection or the user: {0}")]

@@ -87,10 +87,13 @@ pub async fn run(
         bar.inc(1);
     }
     bar.finish_and_clear();
+    let mut intact = 0;
     for (partitions, why) in
         [(without_log, Files::WithoutLog), (only_snapshots, Files::OfSnapshots)]
     {
-        failures.extend(verify_files(&client, &partitions, why, parallel, output).await?);
+        let corrupt = verify_files(&client, &partitions, why, parallel, output).await?;
+        intact += partitions.len() - corrupt.len();
+        failures.extend(corrupt);
     }
     let why = Files::Uncompared("it has no changelog");
     let corrupt = verify_files(&client, &only_stored, why, parallel, output).await?;
@@ -101,9 +104,14 @@ pub async fn run(
         output.print(&facts, || format!("{partition} not compared, since {why}"))?;
     }
     let failed = failures.len();
-    let text =
-        || format!("{agreed} agree with the log, {uncompared} not compared, {failed} failed");
-    output.print(&json!({"agreed": agreed, "uncompared": uncompared, "failed": failed}), text)?;
+    let mut text =
+        format!("{agreed} agree with the log, {uncompared} not compared, {failed} failed");
+    if intact > 0 {
+        text = format!("{intact} are intact and need no log, {text}");
+    }
+    let counts =
+        json!({"intact": intact, "agreed": agreed, "uncompared": uncompared, "failed": failed});
+    output.print(&counts, || text)?;
     let worst = failures.iter().map(Exit::of).max();
     Ok(worst.or((uncompared > 0).then_some(Exit::Uncompared)).map_or(ExitCode::SUCCESS, Into::into))
 }

@@ -511,7 +511,9 @@ async fn verify_checks_a_partition_that_has_only_snapshots_and_needs_no_log_for_
         world.checkpoint(index, "paid").await;
     }
     world.run("drop bare/cards/1 --yes --snapshots keep").await.expect(0, "dropped");
-    world.run("verify bare").await.expect(0, "bare/cards/1 ok: it has only snapshots");
+    let verified = world.run("verify bare").await;
+    verified.expect(0, "bare/cards/1 ok: it has only snapshots");
+    verified.expect(0, "2 are intact and need no log, 0 agree with the log");
     let files = storage.list("files").await.unwrap();
     let file = files.iter().find(|file| file.path.contains("/cards/1/")).unwrap();
     storage.put(&file.path, vec![7; file.size_bytes as usize].into()).await.unwrap();
