@@ -244,6 +244,7 @@ either what was chosen or a target that was missed.
 | [fuzzing](fuzzing.md) | What did bad bytes find? | Panics and large allocations behind good checksums, and no wrong row. |
 | [regressions](regressions.md) | What keeps a past bug from coming back, when seeds go stale? | A directed test for each, and a patch that shows that it can fail. |
 | [upgrade-check](upgrade-check.md) | Do jobs that ran on 0.1.0 come through the upgrade steps whole? | Yes. The check also found that `verify` passed a store that had not moved. |
+| [a-newcomer](a-newcomer.md) | Can someone who has read only the manual switch a job, and upgrade? | A model did, with no wrong answer. `dev` lost its addresses at a restart, and a few messages and steps misled. |
 | [s3-stand-in](s3-stand-in.md) | Which S3 can the tests trust? | Our own, with atomic conditions and faults. |
 | [log-stand-in](log-stand-in.md) | What log is fast enough for the benchmark, and simple enough to believe? | One journal for all partitions, synced in groups. |
 
