@@ -238,3 +238,38 @@ impl SlotLoad {
         self.overdue = !self.warm && self.moving.is_some_and(|(_, began)| now - began > limit);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::placement::{MemberEntry, Phase};
+
+    fn measured(placement: &Placement, tasks: u32) -> LoadTracker {
+        let report = |index| TaskReport {
+            task: TaskId::new("job", index).unwrap(),
+            work: 0,
+            size: 0,
+            stored_bytes: 0,
+            unfilled_bytes: 0,
+            storage_gets_queued: false,
+            warm_on: Vec::new(),
+        };
+        let (mut tracker, reports) = (LoadTracker::default(), (0..tasks).map(report).collect());
+        tracker.measure(Instant::default(), placement, 0, reports, false);
+        tracker
+    }
+
+    #[test]
+    fn thousands_of_tasks_are_measured_rarely_unless_the_placement_changes_or_a_slot_moves() {
+        let (members, slots) = (vec![MemberEntry::default(); 2], vec![Slot::default()]);
+        let mut placement = Placement { members, slots, ..Placement::default() };
+        let at = |seconds| Instant::at(Duration::from_secs(seconds));
+        assert!(measured(&placement, 999).is_due(at(0), &placement));
+        let many = measured(&placement, 5000);
+        assert_eq!([4, 5].map(|second| many.is_due(at(second), &placement)), [false, true]);
+        (placement.version, placement.slots[0].moving) =
+            (1, Some(Move::new(1, Phase::Releasing, 1)));
+        assert!(many.is_due(at(0), &placement));
+        assert!(measured(&placement, 5000).is_due(at(0), &placement));
+    }
+}

@@ -75,3 +75,29 @@ async fn all_follow_a_takeover_from_a_primary_that_is_frozen_or_has_lost_its_lea
         assert_eq!(watchers_at(&world, SECOND), tasks.len(), "frozen: {is_frozen}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn tasks_whose_segments_get_no_answer_take_turns_to_ask_and_all_follow_a_takeover() {
+    let (world, mut tasks) = watching().await;
+    let is_answered = |node: &str, body: &Body| node == SECOND || matches!(body, Body::Locate(_));
+    world
+        .nodes
+        .script(move |to, body| if is_answered(to, body) { Cue::Serve } else { Cue::Ignore });
+    for task in &mut tasks {
+        save(task, "k", "w").await;
+    }
+    world.env.sleep(Duration::from_secs(2)).await;
+    let take_requests = || std::mem::take(&mut world.nodes.state.lock().requests);
+    take_requests();
+    world.env.sleep(Duration::from_secs(4)).await;
+    // Each by itself would ask ten times or more.
+    let asked = take_requests().iter().filter(|(_, it)| matches!(it, Body::Locate(_))).count();
+    assert!(asked < 4 * TASKS as usize, "{asked}");
+    world.nodes.take_over();
+    world.env.sleep(Duration::from_millis(200)).await;
+    let resent = take_requests().into_iter().filter_map(|(to, body)| match body {
+        Body::Append(append) if to == SECOND => Some(append.partition?.task),
+        _ => None,
+    });
+    assert_eq!(BTreeSet::from_iter(resent).len(), tasks.len());
+}
