@@ -36,6 +36,7 @@ pub(super) struct Flush {
 impl State {
     /// Ends a flush at the applied offset, to record a snapshot there.
     pub(super) fn seal_flush(&mut self, now: Instant, snapshot: SnapshotId) {
+        self.schedule.note_snapshot(now);
         let flush = self.cut_flush(now, Some(snapshot));
         self.sealed.extend(flush);
     }
@@ -181,8 +182,11 @@ impl Flusher<'_> {
         let meta = last.meta.clone();
         let changes = flushes.iter().map(|flush| &flush.snapshots);
         let changes = changes.fold(SnapshotChanges::default(), SnapshotChanges::followed_by);
-        let is_awaited =
-            |state: &State| state.schedule.is_hurried(env.now()) || state.is_replaying(meta.offset);
+        let is_awaited = |state: &State| {
+            state.schedule.is_hurried(env.now())
+                || state.schedule.has_snapshots_in_a_row(env.now())
+                || state.is_replaying(meta.offset)
+        };
         if is_awaited(&primary.state()) {
             primary.writer.hurry();
         }

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use tidemark_env::{Env, Instant};
 
-use crate::constants::{FAST_WRITER_FLUSH_GAP, MAX_SPILL_AGE, PIPELINED_FLUSH_RATIO};
+use crate::constants::{
+    FAST_WRITER_FLUSH_GAP, MAX_SPILL_AGE, PIPELINED_FLUSH_RATIO, SNAPSHOTS_IN_A_ROW,
+};
 
 #[derive(Debug, Default)]
 pub(crate) struct FlushSchedule {
@@ -32,6 +34,8 @@ pub(crate) struct FlushSchedule {
     came_fast: bool,
     /// When the owner last asked for a flush although they came fast.
     hurried: Option<Instant>,
+    /// When the last snapshot was sealed, and whether that was just after the one before.
+    snapshot: Option<(Instant, bool)>,
     /// Where in each period of `flush_age` the partition flushes, from 0 to 1. It is random, so that
     /// partitions do not flush together.
     phase: f64,
@@ -123,6 +127,16 @@ impl FlushSchedule {
         if self.came_fast && self.began_lately(now) {
             self.hurried = Some(now);
         }
+    }
+
+    pub(super) fn note_snapshot(&mut self, now: Instant) {
+        let follows = self.snapshot.is_some_and(|(last, _)| now - last < SNAPSHOTS_IN_A_ROW);
+        self.snapshot = Some((now, follows));
+    }
+
+    /// Whether the owner takes them one after another, so that the node's pace of commits would be its own.
+    pub(super) fn has_snapshots_in_a_row(&self, now: Instant) -> bool {
+        self.snapshot.is_some_and(|(last, follows)| follows && now - last < SNAPSHOTS_IN_A_ROW)
     }
 
     /// Whether the owner's tail fills even so, and has no room to wait for anything but flushes.

@@ -222,7 +222,7 @@ impl PrimaryPartition {
         }
     }
 
-    /// Those of the durable offset, unless a manifest is being swapped.
+    /// Those of the durable offset, unless a commit is being taken in.
     fn file_bounds(&self, state: &mut State) -> Option<wire::FileBounds> {
         let position = |meta: &PartitionMeta| (meta.incarnation, meta.offset);
         let durable = position(state.offsets.durable());

@@ -15,7 +15,7 @@ use crate::bucket::empty_storage;
 use crate::{Rig, partition, reason, segment};
 
 impl Rig {
-    async fn with_pieces() -> Self {
+    pub(super) async fn with_pieces() -> Self {
         let (env, storage) = empty_storage();
         Self::start_as(Config::new("node".into()), env, storage, None).await
     }

@@ -159,6 +159,19 @@ async fn a_watch_ends_as_soon_as_a_snapshot_is_durable() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn snapshots_in_a_row_do_not_wait_for_the_nodes_usual_pace() {
+    let rig = Rig::with_pieces().await;
+    let mut owner = rig.open_at(EMPTY, 0).await.unwrap();
+    rig.sleep(5).await;
+    let began = rig.env.now();
+    for id in 1..=100 {
+        owner.snapshot("a", 1, id).await;
+    }
+    let took = rig.env.now() - began;
+    assert!(took.as_secs() <= 10, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_open_at_a_snapshot_discards_later_rows_and_keeps_every_snapshot() {
     let rig = Rig::new().await;
     let mut old = rig.open_at(EMPTY, 0).await.unwrap();
