@@ -54,5 +54,5 @@ pub use crate::migration::OldManifests;
 pub use crate::names::{Author, BundleId, FOLDERS, SEALS};
 pub use crate::piece::{Piece, Place};
 pub use crate::roster::{Assignment, MAX_SLOTS, Roster, Source, slot_of};
-pub use crate::seal::seal;
+pub use crate::seal::{is_sealed, seal};
 pub use crate::writer::{Claim, Commit};

@@ -13,7 +13,7 @@ pub async fn seal(storage: &Storage, author: Author) -> Result<(), Error> {
 }
 
 /// `SealTwin`: either copy counts.
-pub(crate) async fn is_sealed(storage: &Storage, author: Author) -> Result<bool, Error> {
+pub async fn is_sealed(storage: &Storage, author: Author) -> Result<bool, Error> {
     let exists = async |copy| match storage.get(&author.seal(storage, copy)).await {
         Err(Error::NotFound) => Ok(false),
         found => found.map(|_| true),

@@ -224,7 +224,13 @@ impl Renewer<'_> {
         }
         // During a lapse the lease may have been revoked and deleted, and then written again by
         // delayed duplicates of our own requests. It is deleted only after the placement has dropped us.
-        if shared.refresh().await {
+        // Another cluster may also have come and gone, and left an old copy of this one's objects. Only the seal tells.
+        let has_lapsed = state.read().id == Some(id);
+        let is_sealed = async { has_lapsed && shared.is_sealed(id).await };
+        let (is_fresh, is_sealed) = join(shared.refresh(), is_sealed).await;
+        if is_sealed {
+            shared.bundles.stop();
+        } else if is_fresh {
             shared.update(|state| (state.id, state.lease_ends) = (Some(id), ends));
         }
     }

@@ -107,6 +107,7 @@ impl<'a> Planner<'a> {
             self.detector.restart_silences(|id| id != me && !review.misses(id.random, limits));
         }
         let duty = self.detector.duty(me, &placement);
+        let is_own = is_own && !self.shared.may_be_overtaken(me, &placement).await;
         let founder = if is_own { None } else { self.detector.founder(&placement) };
         self.founding_since.take_if(|_| is_own);
         let has_waited = {

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::FutureExt;
-use futures::future::{join_all, try_join_all};
-use tidemark_bundle::{Author, Outline, authors, paths_of, register, seal};
+use futures::future::{OptionFuture, join_all, try_join_all};
+use tidemark_bundle::{Author, Outline, authors, is_sealed, paths_of, register, seal};
 
 use crate::cluster_state::Shared;
 use crate::constants::SWEEP_DELAY;
@@ -116,6 +116,22 @@ impl Shared {
             next.sources.sort_by_key(|source| source.author);
         }
         Some(next)
+    }
+
+    pub async fn is_sealed(&self, id: MemberId) -> bool {
+        let look = || is_sealed(&self.storage, id.into());
+        retry_until_available(&self.env, self.config.lease, look).await
+    }
+
+    /// Whether a later cluster may have been founded while the node had no lease, so that `placement`, its own, is an old
+    /// copy. That founder has sealed all its members.
+    pub async fn may_be_overtaken(&self, me: MemberId, placement: &Placement) -> bool {
+        let witness = match placement.index_of(me) {
+            Some(_) if self.state.read().lease_ends.is_ahead(&self.env) => None,
+            Some(_) => Some(me),
+            None => placement.members.first().map(|member| member.id),
+        };
+        OptionFuture::from(witness.map(|id| self.is_sealed(id))).await == Some(true)
     }
 
     async fn seal(&self, author: Author) {

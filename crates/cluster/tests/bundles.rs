@@ -290,6 +290,34 @@ async fn an_old_copy_of_the_placement_and_the_leases_asks_for_no_bundle_that_was
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_that_was_cut_off_does_not_go_on_from_an_old_copy_of_its_own_cluster() {
+    // With a pause, the copy of its lease is not the last that it wrote.
+    for pause_s in [0, 3] {
+        let (world, partition) = (World::new(), "job/store/0".parse().unwrap());
+        let (env, store) = (&world.env, world.store.clone());
+        let link = Arc::new(Link { env: env.clone(), store, faults: Mutex::default() });
+        let storage = Storage::new(env.clone(), link.clone());
+        let bundles = Bundles::new(env.clone(), &storage);
+        let config = Config { slots: 4, ..Config::new("zombie:7070".into()) };
+        let zombie = Member::join(env.clone(), storage, config, Arc::new(Idle), bundles.clone());
+        zombie.joined().await;
+        bundles.plant(&partition, "first".into()).await.unwrap();
+        env.sleep(Duration::from_secs(10)).await;
+        let mut old = world.store.lock().objects.clone();
+        old.retain(|path, _| path.starts_with("cluster/"));
+        env.sleep(Duration::from_secs(pause_s)).await;
+        link.faults.lock().cut = true;
+        world.run_writer(&["last"]).await.unwrap();
+        world.remove(|path| path.starts_with("cluster/"));
+        world.store.lock().objects.extend(old);
+        link.faults.lock().cut = false;
+        env.sleep(Duration::from_secs(90)).await;
+        let found = bundles.claim(&partition).await.unwrap().1.unwrap();
+        assert_eq!(found.manifest, "last", "after a pause of {pause_s} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn nodes_that_start_together_seal_none_of_each_other() {
     for (count, seed) in [2, 3, 6].into_iter().flat_map(|it| (0..10).map(move |seed| (it, seed))) {
         let (world, mut members) = (World { env: Env::seeded(seed), ..World::new() }, Vec::new());
