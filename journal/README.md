@@ -198,6 +198,7 @@ either what was chosen or a target that was missed.
 | [cluster-id](cluster-id.md) | How is a cluster told from one on a copy of its bucket, and from its successor? | By an id that a new founder draws. Clients take a new one only from a seed. |
 | [bundles](bundles.md) | How can requests and recoveries follow nodes, and not partitions? | A node commits immutable, numbered bundles, and then looks for its seal. 40,960 partitions then cost $461 a month in requests, and not $37,000. |
 | [damaged-bundles](damaged-bundles.md) | What happens when a bundle loses one copy, or both? | A scrub treats it as a wasteful one. With no copy left, an operator gives up only the partitions that it may have changed. |
+| [a-fleet](a-fleet.md) | Where do the targets for thousands of jobs stand, and what stopped their opens? | Waiting tasks asked for routes without bound. Requests and opens now meet their targets; recoveries, CPU and memory do not. |
 | [standing-watches](standing-watches.md) | What do many quiet partitions cost a node? | Watches stand for 30 s with one lookout for each node, and samples follow work. That is 19% less CPU, and flushes are most of the rest. |
 | [claim-turns](claim-turns.md) | Why did a node open only 308 of 10,240 partitions? | All claims began at once, and timed out half done. They now take turns. |
 | [storage-limiter](storage-limiter.md) | What keeps leases alive on a bucket that throttles? | Other requests follow the rate of its answers. That replaces the circuit breaker. |

@@ -1,7 +1,7 @@
 # Bundles: a node commits all its partitions together
 
 **Decision.** A node writes the manifests that have changed, and its small runs, as one immutable, numbered object: a *bundle*.
-Its highest bundle is its head, and a *seal* fences it. **It is the only way to commit.** [Older buckets are migrated](migration.md), and [damaged bundles are replaced](damaged-bundles.md). [The manual](../docs/internals/bundles.md) describes it as it is. This entry has the design as it was modelled, then [what was built](#what-was-built), and what is left.
+Its highest bundle is its head, and a *seal* fences it. **It is the only way to commit.** [Older buckets are migrated](migration.md), and [damaged bundles are replaced](damaged-bundles.md). [The manual](../docs/internals/bundles.md) describes it as it is. This entry has the design as it was modelled, then [what was built](#what-was-built), and what is left. **[The targets' present figures](a-fleet.md) have their own entry.**
 
 ## The problem
 
@@ -74,7 +74,7 @@ Then it commits them in a bundle. A kill at any point leaves either a frozen man
 
 ## The rules
 
-`lab/bundles/src/rules.rs` has all 31, each in a sentence. These are the ones that are easy to miss.
+`lab/bundles/src/rules.rs` has all 32, each in a sentence. These are the ones that are easy to miss.
 
 | rule | without it |
 | --- | --- |
@@ -92,7 +92,7 @@ Then it commits them in a bundle. A kill at any point leaves either a frozen man
 ## The model
 
 `lab/bundles` is a model for [Stateright](https://www.stateright.rs), with three members and no clocks. In every state it asks what a successor would find:
-every confirmed commit, and all runs of the rows and of the snapshot. One test runs nine scenarios to their ends. Another drops each rule in turn, and requires a broken promise.
+every confirmed commit, and all runs of the rows and of the snapshot. One test runs ten scenarios to their ends. Another drops each rule in turn, and requires a broken promise.
 
 ```
 cd lab/bundles
@@ -108,12 +108,13 @@ cargo run --release --example explore -- 1 0 lost   # one more commit, in the sc
 | snapshots and files | 4 | 2 | 875,100 |
 | one object is lost or corrupt | 3 | 2 | 544,275 |
 | two objects are corrupt | 3 | 1 | 474,913 |
+| a founder meets two corrupt objects | 3 | 2 | 3,500,626 |
 | the placement is lost | 3 | 3 | 333,348 |
 | slow deletes and old copies | 3 | 2 | 2,208,316 |
 | migration | 3 | 2 | 387,410 |
 | all changes, two slots and a fault | 2 | 1 | 802,107 |
 
-Both tests take 31 s together on three cores. Five scenarios were run by hand with one more commit, and broke no promise:
+Both tests took 31 s together on three cores before the founder's scenario, and 74 s with it on a busy machine. Five scenarios were run by hand with one more commit, and broke no promise:
 takeovers (6.7 million states), snapshots (6.3), one lost object (3.9), migration (2.8) and the lost placement (2.7).
 
 **What it found.** We had thought that a rebuilt placement's term need only be well above every head's. But if the first rebuild's primary has no bundle in the bucket yet, a second rebuild sees
@@ -160,6 +161,7 @@ Its oracle calls a bundle *decided* once both copies have landed while there was
 | A sound piece was called missing. | A bundle is confirmed a moment before its trees hear of it. A scan in between missed a piece that had just been merged. | A piece that the primary has open is never missing. |
 | A bundle was never deleted. | A former primary's idle replica kept its handles. This was reasoned, and the seeds passed afterwards. It is probably also why seed 19000000000003 failed once in CI, which could not be replayed. | A slot that leaves takes its pins along. |
 | A sealed member stayed in the placement. | Nodes that start together each try to found the cluster, and the losers seal the winner's members. | An idle member looks for its seal once a minute. |
+| **A cluster went on from an old copy of its placement and leases,** after a later one had been founded and had stopped. Seed 135 gave out a lower term. | One of its nodes had been frozen all the while, so nobody founded a cluster, and nobody had seen the later placement. The model assumes that an old copy is noticed. | A node whose lease has lapsed looks for its seal before it plans or takes the lease up again. One that has a new name looks for that of the senior member. If there is one, it founds a cluster. A planner that freezes between that look and its swap could still get past. |
 | A seed did not repeat. | Several futures of one task waited on a `watch`. | `Notify`. |
 
 **One bug came from writing a mutant.** `TermAboveBirths` holds in the model because a member is born at its first term. A real founder's members draw their names before the gap, so two rebuilds in a row gave out the same term.
@@ -191,7 +193,7 @@ Later the oracle came to check each placement's terms and sources, and each look
 
 Thirty seeds with random faults caught only eleven, since a deposed member hears of that from its lease before it reads a seal. `bad_takeovers.rs` cuts a zombie off from its lease alone, and keeps successors from reading.
 
-## What it gains
+## What it gained at first
 
 Four nodes, the load and a bucket in memory with 20 to 200 ms shared **five cores** of a busy machine. Each figure is one run of a release build without LTO. No read and no row was wrong.
 The figures for `30b3ca48` are older, and other changes have come since, so times and cores are not the gain of bundles alone. Requests are.
@@ -212,7 +214,7 @@ At first the scan for orphans read other members' bundles again for each partiti
 During that kill the nodes used 2.5 cores, and the load one. 15,000 of the requests were GETs of bundles, so the 16 MiB in which those are shared is too small for pieces that are read in no order.
 By the end of the run, after both kills and a snapshot of everything, the bucket's process held 2.1 GB, against 0.4 GB in the steady state. We did not wait to see that fall.
 
-## Recovery on 32 cores
+## The first recovery on 32 cores
 
 Two limits were made for manifests of single partitions, and held a takeover up. Both were found by reading, and were not timed apart.
 
@@ -233,7 +235,7 @@ The figures above had five cores, so the difference is not the gain of those two
 In a profile of an earlier restart, samples, load reports and eviction, which still walk all replicas, took a sixth to a quarter of a node's CPU.
 
 **250,000 partitions did not open in time.** After 200 s, 146,000 had. The nodes used a quarter of a core each, and the load 1.4 cores and 6.4 GB, with opens that timed out or lost their connections.
-The cause was not traced, and the run was ended there. It should be repeated with several processes for the load.
+The run was ended there. [The causes](a-fleet.md#what-stopped-the-opens) were traced later.
 
 ## Memory on small nodes
 
@@ -246,9 +248,9 @@ Staged pieces are charged twice their size, and become objects if that fails. An
 
 ## What is left
 
-1. **A head that no lease has reported** can lose both copies unnoticed, and the one before passes for it. Only a third write in each commit would close that second.
-2. **A head with two corrupt copies** keeps a founder from founding, since its terms are unknown. So after a restart of every node it stops all slots, until it is given up.
-3. A flush waits for the bundle before its own, [which shows on very slow storage](damaged-bundles.md#what-else-the-change-of-default-found).
+1. **[A head that no lease has reported](damaged-bundles.md#a-head-that-no-lease-has-reported)** can lose both copies unnoticed, and the one before passes for it.
+2. A head with two corrupt copies stops all its node's slots, and [with a lost placement](damaged-bundles.md#a-head-that-cannot-be-read-at-a-founding) all others too.
+3. A flush waits for the bundle before its own, [which shows on very slow storage](a-fleet.md#the-time-of-a-commit).
 4. The first 256 KiB of up to 128 bundles of each source are read at once, with no charge. Bundles' requests count for no job.
 5. A copy of a running bucket is whole only if its last steps take under 10 s, and no slot moves meanwhile.
 6. `scripts/mutants` has not been run on the patches of bundles.

@@ -42,6 +42,18 @@ It gives up one thing. Below format 3, a late write that has landed on a copied 
 | An old node on a lost placement could keep new ones from founding a cluster. | It takes a lease, may rank first, and never founds one. This was found by reading. | It does not count in the election. That is only half a cure: see [the open bug](#open-an-old-node-on-a-lost-placement). |
 | New partitions first counted epochs from 1,000,000. | The Streams client makes producers' epochs of the low 16 bits. | 2²⁰. |
 
+## The old code that stays elsewhere
+
+Only `tree/migration`, `bundle/migration` and `cluster/upgrade` read the old objects. We looked for more to move there, or to delete.
+
+| what | why it stays |
+| --- | --- |
+| Doubts about old data: `client/log_checks/{doubt,stream_times}`, `tidemark upgrade` and its two modules | Each needs the job's log, which no node can reach. |
+| `copied_back_at`, in a manifest | A migrated partition keeps it until its replay has ended. |
+| A manifest's nonce | The migration's swaps use it. To drop it from other commits would save nine bytes each, and redraw every seed of the simulation. |
+| A manifest's lineage, and the path `manifests/…` in errors | A bundle that is given up still breaks a history, and `inspect` takes that name. |
+| `node/read/dead_row_progress`, and Flink's `CheckpointRecovery` | They serve old clients and old checkpoints, and not old buckets. They were not examined. |
+
 ## Floors at a founding
 
 If both copies of a member's last bundle were missing when all nodes were replaced, the bundle before passed for its head. A founder dropped all floors, since the placement may be an old copy that names bundles which were deleted by right.
@@ -73,7 +85,10 @@ Three of its runs were ended after the timing. In the fourth, one job passed, an
 The script had not waited for that job, and had killed and wiped all nodes within those 120 s. Now it waits. In the fifth run, on the same seed, both jobs passed (4,836,221 and 4,915,476 operations).
 No run of this size has passed the script's last stage: the fourth reached my time limit there, and the fifth met the bug below.
 
-Not run: the Helm chart's steps on Kubernetes, an old node that wakes under the Flink or Streams job, and real nodes that write format 1 or 2 (fixtures and the simulation stand in for them).
+The Helm chart's two commands ran once against a real control plane of Kubernetes 1.34, with `zones=1`. Six nodes of 30b3ca48 ran as processes on MinIO, with their pods' settings, and **had no partitions.**
+After `helm upgrade` the first new node was live and not ready, named the five that it waited for, and held the rollout. The old cluster stayed sound. After `kubectl delete pods --now` all six were ready at format 4 in 13 s.
+
+Not run: the chart with containers or data, an old node that wakes under the Flink or Streams job, and real nodes that write format 1 or 2 (fixtures and the simulation stand in for them).
 
 ## Open: an old node on a lost placement
 
