@@ -136,12 +136,6 @@ Where the working set fits, rows beside a disk do save CPU. A node would have to
 Mutants 24 to 29 break an image in six ways: it lacks its flush, passes for a later one, outlives its incarnation, takes any write for an append, keeps purged rows, or shows expired ones.
 Each was caught within 140 seeds, in one build that had a switch for each. A seventh, which ignores the checksum, was **not** caught in about a minute of seeds, and was not kept. `a_corrupt_hot_set_is_only_a_cold_start` covers a corrupt image.
 
-## What is left, in order
+## What is left
 
-[Turns](image-turns.md) have the later measurements.
-
-1. Find why nodes apply less than the job writes at `--scale 0.5`, so that the final check does not end.
-2. Find the 150 MB that such a node holds beside its trees. A sixth of that would make two survivors' rows fit.
-3. Run both scenarios at full scale, on more than 32 cores.
-4. Upload an image beside its run, and less often.
-5. Nodes with disks.
+[The current account](cold-targets.md) has each target, and what stands in its way.

@@ -89,6 +89,14 @@ scripts/mutants lab/mutants/regressions/late-answer-becomes-floor.patch
 | [a drop and its replay](bugs/changelog-trimmed-during-its-check.md) | [A trim of the log lost rows.](../lab/mutants/regressions/trim-overtakes-replay.patch) | The manifest keeps the old runs meanwhile. | `a_rebuild_loses_no_row_whenever_the_log_is_trimmed` |
 | [a change of `cleanup.policy`](bugs/log-compaction-turned-off-hides-a-forgotten-delete.md) | [A deleted row was back.](../lab/mutants/regressions/compaction-turned-off.patch) | The manifest says how far the log was compacted. | `nor_does_it_if_log_compaction_is_turned_off_and_the_checkpoint_has_expired` |
 
+## From [`cold-cache`](cold-targets.md)
+
+| found by | bug | fix | test |
+| --- | --- | --- | --- |
+| a trace | [Long polls filled the quota with the segments of their messages.](../lab/mutants/regressions/poll-counts-its-message.patch) | A poll counts for its names. | `polls_do_not_fill_the_quota_with_the_segments_that_came_beside_them` |
+| a trace | [Beside a full row cache, flushes ran one at a time.](../lab/mutants/regressions/flushes-one-at-a-time.patch) | They have a quarter of the reserve. | `without_a_disk_flushes_run_side_by_side_in_the_last_half_of_the_reserve` |
+| no bug | [An image that comes back for its turn skips the later runs.](../lab/mutants/regressions/image-skips-runs-in-its-turn.patch) | | `an_image_that_comes_back_for_its_turn_has_the_later_writes_and_deletes` |
+
 ## Without a patch
 
 - **Costs, with no wrong answer and nothing stuck:** a read's first round of 256 lookups, the limit on resident memory, and disk reads that nobody waited for.

@@ -69,7 +69,7 @@ pub struct BufferLimits {
     /// New SSTs on their way to storage. Flushes and compactions take turns, or a fast writer's
     /// flushes would starve the compactions that they are going to wait for.
     pub uploads: BufferLimit,
-    /// Filters and SSTs that were evicted, and that reads have since missed.
+    /// Filters that were evicted, and that reads have since missed.
     pub reloads: BufferLimit,
     pub verifications: BufferLimit,
     /// Hot sets, the SSTs that bring them up to date, and prefills.

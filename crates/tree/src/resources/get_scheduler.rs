@@ -181,7 +181,7 @@ impl GetScheduler {
 
     /// Counts one more flush, which takes `memory_share` of the room for unflushed batches, unless the budget could
     /// not pay for merging so many. Those that are large enough to keep that room in use at this rate go first.
-    /// Otherwise a busy partition would get no more flushes than a quiet one, and fall ever further behind.
+    /// Otherwise a busy partition would get no more flushes than a quiet one, and wait as long for each.
     pub fn try_count_flush(&self, memory_share: f64) -> bool {
         let (usual, starved) = FLUSH_GETS_PARTS;
         let part = if self.has_starved_reads(USED_UP_AFTER) { starved } else { usual };

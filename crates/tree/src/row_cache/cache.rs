@@ -11,11 +11,11 @@ use tidemark_env::{Instant, Prefetches, yield_now};
 use tidemark_protocol::KeyRange;
 use tokio::sync::Notify;
 
-use super::eviction::{RowCaches, evict_oldest};
+use super::eviction::RowCaches;
 use super::span::{Key, KnownRange};
 use super::span_table::SpanTable;
 use super::turns::Residence;
-use super::usage::{LruTier, TierBytes};
+use super::usage::TierBytes;
 use crate::constants::VERIFIED_CACHE_BYTES;
 use crate::format::{FlushId, SstId};
 use crate::resources::WarmUp;
@@ -166,11 +166,6 @@ impl RowCache {
         self.misses.lock().newest_rows
     }
 
-    /// Whether a read has gone to object storage since the last prefill. Never beside a disk cache.
-    pub fn has_missed_lately(&self) -> bool {
-        self.misses.lock().loads > 0
-    }
-
     /// Misses during a warm-up show nothing, since that is about to answer them.
     pub fn may_prefill(&self, now: Instant) -> bool {
         let misses = self.misses.lock();
@@ -181,19 +176,6 @@ impl RowCache {
     /// `prefilled_at` is `None` if the next may follow at once.
     pub fn note_prefill(&self, prefilled_at: Option<Instant>) {
         *self.misses.lock() = Misses { prefilled_at, ..Misses::default() };
-    }
-
-    /// The size of the spans that no read has used.
-    pub fn unused_bytes(&self) -> u64 {
-        self.with_table(|table| table.sizes.tier_bytes[LruTier::Unused as usize])
-    }
-
-    /// Evicts the oldest `size_bytes` of those.
-    pub async fn evict_unused(self: Arc<Self>, size_bytes: u64) {
-        if size_bytes > 0 {
-            let now = self.all.now();
-            evict_oldest(&[self], [size_bytes, 0, 0], now).await;
-        }
     }
 
     /// Whether it knows nothing, so that no lookup is worth making.

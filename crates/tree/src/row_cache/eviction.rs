@@ -279,7 +279,7 @@ fn fair_share(sizes: impl Iterator<Item = u64>, mut room: u64) -> u64 {
 }
 
 /// Evicts `excess_bytes` from each tier.
-pub(super) async fn evict_oldest(caches: &[Arc<RowCache>], excess_bytes: TierBytes, now: u32) {
+async fn evict_oldest(caches: &[Arc<RowCache>], excess_bytes: TierBytes, now: u32) {
     let mut class_bytes = [(); 3].map(|()| vec![0; age_class(u32::MAX) + 1]);
     let class = |usage: Usage| {
         // One that has been used since the pass began is ahead of `now`.

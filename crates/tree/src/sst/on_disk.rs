@@ -159,7 +159,6 @@ impl Sst {
         if range.start + (bytes.len() as u64) < wanted.end {
             return Err(self.corrupt("it is cut short"));
         }
-        self.misses.fetch_add(1, Relaxed);
         stats.warm_up.load().has_missed.store(true, Relaxed);
         chunks.inspect(|_| self.keep_missed(range.start, &bytes));
         Ok((range.start, bytes))

@@ -203,21 +203,6 @@ async fn the_oldest_rows_of_a_prefix_cost_one_run_and_bring_the_next_if_they_exp
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_run_that_ranges_keep_missing_is_read_whole_while_blocks_have_room() {
-    let world = World::new(1);
-    let row = events(&world, 0).await;
-    let (node, view) = reader(&world).await;
-    for entity in 0..100 {
-        let lately = KeyRange::between(&row(entity, 210), &row(entity, 215));
-        let page = view.page(&lately, Direction::Forward, 100, usize::MAX).await.unwrap();
-        assert_eq!(page.rows.len(), 5);
-        world.settle().await;
-    }
-    assert_eq!(node.metric("prefills"), 0);
-    assert!((4..8).contains(&node.metric("miss_gets")), "{}", node.metric("miss_gets"));
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_tree_of_ranges_goes_without_its_filters_of_keys_until_gets_need_them_on_any_replica() {
     let (world, prefix) = (World::new(1), Prefix::Bytes(1));
     let config = Config { gets_per_s: 100_000, ..small() };
