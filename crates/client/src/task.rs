@@ -1,6 +1,6 @@
 //! What the owner of a task calls: reads, writes and commits.
 
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -180,9 +180,11 @@ impl Task {
         let page_rows = if is_prefetched { range.limit } else { range.limit.min(page_rows) };
         batch.range(store, keys, range.direction, page_rows);
         let mut read = Read::start(&self.owner, &mut batch)?;
-        self.node_reads += self.count_reads(1, read.page_needs_node().into());
+        let needs_node = read.page_needs_node();
+        self.node_reads += self.count_reads(1, needs_node.into());
         let scan = QueryRef::Range(store.0, whole.as_ref());
-        let unread = read.finish_page(scan, is_first).await?.map(|rest| rest.as_ref().keys.into());
+        let unread = self.watch(needs_node, pin!(read.finish_page(scan, is_first))).await?;
+        let unread = unread.map(|rest| rest.as_ref().keys.into());
         drop(read);
         let rows = batch.take_rows();
         self.spare = batch;
@@ -232,13 +234,15 @@ impl Task {
     async fn read_partitions(&mut self, batch: &mut ReadBatch) -> Result<(), Error> {
         let mut read = Read::start(&self.owner, batch)?;
         self.node_reads += self.count_reads(read.queries, read.node_reads());
-        let ahead = self.look_ahead.as_ref().filter(|_| read.node_reads() > 0);
-        let finish = pin!(read.finish());
-        let Some(ahead) = ahead else { return finish.await };
-        let (outcome, took) =
-            ahead.watch(&self.owner.client.env, finish, |next| self.announce(next)).await;
-        self.look_ahead.iter_mut().for_each(|ahead| ahead.last_read = Some(took));
-        outcome
+        self.watch(read.node_reads() > 0, pin!(read.finish())).await
+    }
+
+    /// Waits for `read`. If that `needs_node` and stalls, the backlog is prefetched beside it.
+    async fn watch<F: Future>(&self, needs_node: bool, read: Pin<&mut F>) -> F::Output {
+        match self.look_ahead.as_ref().filter(|_| needs_node) {
+            Some(it) => it.watch(&self.owner.client.env, read, |next| self.announce(next)).await,
+            None => read.await,
+        }
     }
 
     /// Shows the task its input. From now on its reads prefetch for the records that come next, if the

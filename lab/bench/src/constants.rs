@@ -87,9 +87,6 @@ pub(crate) const PAUSE_BARRIER_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const MAX_BATCH_PAYMENTS: u64 = 512;
 /// A task shows its client this many of the payments that are due, with those of its batch.
 pub(crate) const MAX_PREFETCH_PAYMENTS: u64 = 2 * MAX_BATCH_PAYMENTS;
-/// A read of a random workload that takes this long probably waits for object storage, so its task prefetches
-/// for later input.
-pub(crate) const READ_STALL: Duration = Duration::from_millis(15);
 /// Making a payment or its read digest takes far less than this, unless the thread was preempted. A
 /// longer span is left out of `rig_cores`, so that errs low.
 pub(crate) const RIG_TIME_PER_PAYMENT: Duration = Duration::from_micros(10);

@@ -8,6 +8,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidemark_env::Env;
 
 use crate::ReadBatch;
@@ -33,12 +34,12 @@ pub trait Backlog: Send + Sync + 'static {
 pub(crate) struct LookAhead {
     backlog: Box<dyn Backlog>,
     /// How long the last read took that needed a node.
-    pub last_read: Option<Duration>,
+    last_read: Mutex<Option<Duration>>,
 }
 
 impl LookAhead {
     pub fn new(backlog: impl Backlog) -> Self {
-        Self { backlog: Box::new(backlog), last_read: None }
+        Self { backlog: Box::new(backlog), last_read: Mutex::default() }
     }
 
     /// For a read that begins: whether its task is behind, and no other of this thread has been since its last.
@@ -53,26 +54,29 @@ impl LookAhead {
         batch
     }
 
-    /// Waits for `read`, and says how long that took. If it is far slower than the last one, this calls
-    /// `prefetch` beside it, and again after twice as long each time.
+    /// Waits for `read`. If it is far slower than the last one, this calls `prefetch` beside it, and again after
+    /// twice as long each time.
     pub async fn watch<F: Future>(
         &self,
         env: &Env,
         mut read: Pin<&mut F>,
         prefetch: impl Fn(&ReadBatch),
-    ) -> (F::Output, Duration) {
-        let began = env.now();
+    ) -> F::Output {
+        let (began, last_read) = (env.now(), *self.last_read.lock());
+        let mut stall = READ_STALL.max(STALL_FACTOR * last_read.unwrap_or_default());
         // After a mass move all tasks begin with a full batch, and wait in a queue.
-        if self.last_read.is_none() && self.backlog.is_behind() {
-            return (read.await, env.now() - began);
-        }
-        let mut stall = READ_STALL.max(STALL_FACTOR * self.last_read.unwrap_or_default());
-        loop {
-            if let Ok(outcome) = env.timeout(stall, read.as_mut()).await {
-                return (outcome, env.now() - began);
+        let outcome = if last_read.is_none() && self.backlog.is_behind() {
+            read.await
+        } else {
+            loop {
+                if let Ok(outcome) = env.timeout(stall, read.as_mut()).await {
+                    break outcome;
+                }
+                prefetch(&self.next_reads());
+                stall *= 2;
             }
-            prefetch(&self.next_reads());
-            stall *= 2;
-        }
+        };
+        *self.last_read.lock() = Some(env.now() - began);
+        outcome
     }
 }

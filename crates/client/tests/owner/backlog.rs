@@ -4,7 +4,8 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tidemark_client::{Backlog, Query, ReadBatch, Task};
+use futures::TryStreamExt;
+use tidemark_client::{Backlog, KeyRange, Query, Range, ReadBatch, Task};
 use tidemark_env::Instant;
 use tidemark_protocol::wire::request::Body;
 use tidemark_protocol::{QueryRef, Reason};
@@ -117,6 +118,17 @@ async fn a_read_that_stalls_goes_on_while_later_input_is_prefetched_beside_it() 
     assert_eq!(lookups(&world), 2 + BATCH_KEYS);
     assert!(world.env.timeout(20 * MS, task.read(&batch(0))).await.unwrap().is_ok());
     assert_eq!(lookups(&world), 2 + BATCH_KEYS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn later_input_is_prefetched_beside_a_scan_that_stalls() {
+    let world = World::new(|_| {});
+    let mut task = world.open().await.unwrap();
+    task.set_backlog(Batches { next: 0.into(), is_behind: false });
+    world.nodes.script(|_, body| if is_read(body) { Cue::ReplyLate(30 * MS) } else { Cue::Serve });
+    let range = Range { keys: KeyRange::prefix(b"slow"), ..Range::all() };
+    assert_eq!(task.scan(STORE, range).try_next().await.unwrap(), None);
+    assert_eq!(lookups(&world), 1 + BATCH_KEYS);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,23 +1,20 @@
 //! A task's stores in Tidemark, through the public client.
 
-use std::rc::Rc;
-use std::time::Duration;
+use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::Bytes;
 use futures::{TryFutureExt, TryStreamExt};
-use tidemark_client::{Direction, Error, KeyRange, Range, ReadBatch, Store, Task, Timestamp};
+use tidemark_client::{Direction, KeyRange, Range, ReadBatch, Store, Task, Timestamp};
 use tidemark_shapes::{
     Answer, Key, Read, Scan, State, TIMED_BYTES, TIMED_ROWS, Transactional, Value,
 };
-use tokio::time::timeout;
 
 use super::task_loop::Backlog;
-use crate::constants::READ_STALL;
 
 pub(super) struct TidemarkState {
     task: Task,
-    backlog: Rc<Backlog>,
+    backlog: Arc<Backlog>,
     batch: ReadBatch,
     buffer: Vec<u8>,
 }
@@ -36,24 +33,36 @@ fn limit(scan: &Scan) -> usize {
     scan.limit.map_or(usize::MAX, |limit| limit as usize)
 }
 
-impl TidemarkState {
-    pub fn new(task: Task, backlog: Rc<Backlog>) -> Self {
-        Self { task, backlog, batch: ReadBatch::default(), buffer: Vec::new() }
-    }
-
-    fn set_queries<'a>(&mut self, reads: impl IntoIterator<Item = (usize, &'a Read)>) {
-        self.batch.clear();
-        for (store, read) in reads {
-            match read {
-                Read::Get(keys) => {
-                    keys.iter().for_each(|it| _ = self.batch.get(Store(store), it.bytes()))
-                }
-                Read::Range(scan) => {
-                    let keys = (scan.start.bytes(), scan.end.as_ref().map(Key::bytes));
-                    self.batch.range(Store(store), keys, direction(scan), limit(scan));
-                }
+fn add_reads<'a>(batch: &mut ReadBatch, reads: impl IntoIterator<Item = (usize, &'a Read)>) {
+    for (store, read) in reads {
+        match read {
+            Read::Get(keys) => keys.iter().for_each(|it| _ = batch.get(Store(store), it.bytes())),
+            Read::Range(scan) => {
+                let keys = (scan.start.bytes(), scan.end.as_ref().map(Key::bytes));
+                batch.range(Store(store), keys, direction(scan), limit(scan));
             }
         }
+    }
+}
+
+struct Upcoming(Arc<Backlog>);
+
+impl tidemark_client::Backlog for Upcoming {
+    /// The job announces each batch by itself, so it wants prefetches only beside a read that stalls.
+    fn is_behind(&self) -> bool {
+        false
+    }
+
+    fn add_next_reads(&self, batch: &mut ReadBatch) {
+        let reads = self.0.input.reads_ahead(self.0.take_new());
+        add_reads(batch, reads.iter().map(|(store, read)| (*store, read)));
+    }
+}
+
+impl TidemarkState {
+    pub fn new(mut task: Task, backlog: Arc<Backlog>) -> Self {
+        task.set_backlog(Upcoming(backlog.clone()));
+        Self { task, backlog, batch: ReadBatch::default(), buffer: Vec::new() }
     }
 
     /// Whether the range could go on beyond its timed part, so that it must be read as a stream.
@@ -63,29 +72,10 @@ impl TidemarkState {
         rows.is_none_or(|rows| rows > TIMED_ROWS || (rows - 1) * row_bytes > TIMED_BYTES)
     }
 
-    /// Gives `false` if no row came within `wait`.
-    async fn try_read(
-        &mut self,
-        (store, read): (usize, &Read),
-        wait: Duration,
-        answer: &mut Answer,
-    ) -> Result<bool, Error> {
-        if let Read::Range(scan) = read
-            && self.is_long(store, scan)
-        {
-            let mut rows = self.task.scan(Store(store), range(scan));
-            let Ok(mut next) = timeout(wait, rows.try_next()).await else { return Ok(false) };
-            while let Some(row) = next? {
-                answer.row(&row.key, &row.value);
-                next = rows.try_next().await;
-            }
-            return Ok(true);
-        }
-        self.set_queries([(store, read)]);
-        let Ok(outcome) = timeout(wait, self.task.read_batch(&mut self.batch)).await else {
-            return Ok(false);
-        };
-        outcome?;
+    async fn read_batch(&mut self, store: usize, read: &Read, answer: &mut Answer) -> Result<()> {
+        self.batch.clear();
+        add_reads(&mut self.batch, [(store, read)]);
+        self.task.read_batch(&mut self.batch).await?;
         match read {
             Read::Get(keys) => {
                 for (number, key) in keys.iter().enumerate() {
@@ -94,24 +84,27 @@ impl TidemarkState {
             }
             Read::Range(_) => self.batch.rows(0).for_each(|(key, value)| answer.row(key, value)),
         }
-        Ok(true)
+        Ok(())
     }
 }
 
 impl State for TidemarkState {
     fn prefetch<'a>(&mut self, reads: impl Iterator<Item = (usize, &'a Read)>) {
-        self.set_queries(reads);
+        self.batch.clear();
+        add_reads(&mut self.batch, reads);
         self.task.prefetch_batch(&self.batch);
     }
 
     async fn read(&mut self, store: usize, read: &Read, answer: &mut Answer) -> Result<bool> {
-        let (node_reads, mut wait) = (self.task.node_reads(), READ_STALL);
-        while !self.try_read((store, read), wait, answer).await? {
-            // The read is prefetched too, so that the next try waits for it and does not ask again.
-            let ahead = self.backlog.input.reads_ahead(self.backlog.take_new());
-            let ahead = ahead.iter().map(|(store, read)| (*store, read));
-            self.prefetch([(store, read)].into_iter().chain(ahead));
-            wait *= 2;
+        let node_reads = self.task.node_reads();
+        match read {
+            Read::Range(scan) if self.is_long(store, scan) => {
+                let mut rows = self.task.scan(Store(store), range(scan));
+                while let Some(row) = rows.try_next().await? {
+                    answer.row(&row.key, &row.value);
+                }
+            }
+            _ => self.read_batch(store, read, answer).await?,
         }
         Ok(self.task.node_reads() > node_reads)
     }

@@ -1,7 +1,6 @@
 //! A worker of `bench shapes`: one process with one thread, which its trial drives through pipes.
 
 use std::path::PathBuf;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -119,7 +118,7 @@ impl Worker {
 
     async fn run<S: Transactional + 'static>(
         mut self,
-        open: impl AsyncFn(TaskId, Rc<Backlog>) -> Result<S>,
+        open: impl AsyncFn(TaskId, Arc<Backlog>) -> Result<S>,
         metrics: impl Fn() -> Metrics,
     ) -> Result<()> {
         let (config, workload) = (&self.config, &self.workload);
@@ -130,7 +129,7 @@ impl Worker {
         let (busy, idle): (Vec<_>, Vec<_>) = backlogs.partition(|(it, _)| *it < workload.tasks);
         // The models come first, since making one blocks the thread.
         let model =
-            |(_, it): &(_, Rc<Backlog>)| Model::new(&it.input, records_per_s.unwrap_or(0.0));
+            |(_, it): &(_, Arc<Backlog>)| Model::new(&it.input, records_per_s.unwrap_or(0.0));
         let (models, mut tasks): (Vec<_>, _) = (busy.iter().map(model).collect(), Vec::new());
         for ((index, backlog), model) in busy.into_iter().zip(models) {
             let state = open(TaskId::new(&config.job, index)?, backlog.clone()).await?;

@@ -2,12 +2,14 @@
 //!
 //! The model runs only before and after the load, so none of its CPU is counted.
 
-use std::cell::Cell;
 use std::ops::Range;
-use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_shapes::{
     Answer, Batch, Input, Model, Read, ReadTiming, Scan, Transactional, WARM_FOR, process,
@@ -37,35 +39,34 @@ pub(super) struct Load {
 pub(super) struct Backlog {
     pub input: Input,
     /// With the position of its first record.
-    load: Cell<Option<(Load, u64)>>,
-    batch_end: Cell<u64>,
-    prefetched: Cell<u64>,
+    load: Mutex<Option<(Load, u64)>>,
+    batch_end: AtomicU64,
+    prefetched: AtomicU64,
 }
 
 impl Backlog {
-    pub fn new(input: Input) -> Rc<Self> {
-        Rc::new(Self { input, load: Cell::new(None), batch_end: 0.into(), prefetched: 0.into() })
+    pub fn new(input: Input) -> Arc<Self> {
+        Arc::new(Self { input, load: Mutex::default(), batch_end: 0.into(), prefetched: 0.into() })
     }
 
     /// Those that no earlier call has given.
     pub fn take_new(&self) -> Range<u64> {
-        let start = self.prefetched.get().max(self.batch_end.get());
-        let end =
-            self.due_by(Instant::now()).min(self.batch_end.get() + MAX_PREFETCH_RECORDS).max(start);
-        self.prefetched.set(end);
-        start..end
+        let batch_end = self.batch_end.load(Relaxed);
+        let end = self.due_by(Instant::now()).min(batch_end + MAX_PREFETCH_RECORDS);
+        let start = self.prefetched.fetch_max(end, Relaxed).max(batch_end);
+        start..end.max(start)
     }
 
     /// The first position that is not due.
     fn due_by(&self, now: Instant) -> u64 {
-        let Some((load, first)) = self.load.get() else { return 0 };
+        let Some((load, first)) = *self.load.lock() else { return 0 };
         let seconds = (now - load.start).min(load.end).as_secs_f64();
         load.records_per_s.map_or(u64::MAX, |rate| first + (seconds * rate) as u64)
     }
 
     /// `None` if it is `now` still the warm-up, or if there is no rate.
     fn measured_due_at(&self, position: u64, now: Instant) -> Option<Instant> {
-        let (load, first) = self.load.get()?;
+        let (load, first) = (*self.load.lock())?;
         let after = (position.checked_sub(first)? + 1) as f64 / load.records_per_s?;
         (now >= load.start + load.warm_up).then(|| load.start + Duration::from_secs_f64(after))
     }
@@ -121,7 +122,7 @@ pub(super) struct TaskLoop<S> {
     index: u32,
     state: S,
     model: Model,
-    backlog: Rc<Backlog>,
+    backlog: Arc<Backlog>,
     /// The records of the open transaction.
     open: Range<u64>,
     /// Each with the number of `timings` up to its end.
@@ -132,7 +133,7 @@ pub(super) struct TaskLoop<S> {
 }
 
 impl<S: Transactional + 'static> TaskLoop<S> {
-    pub fn new(index: u32, state: S, model: Model, backlog: Rc<Backlog>) -> Self {
+    pub fn new(index: u32, state: S, model: Model, backlog: Arc<Backlog>) -> Self {
         let (first, result) = (backlog.input.history_end(), TaskResult::default());
         let (batches, timings, confirmed) = Default::default();
         let (open, confirming) = (first..first, None);
@@ -166,7 +167,7 @@ impl<S: Transactional + 'static> TaskLoop<S> {
 
     /// Takes input until the load's end, and commits.
     pub async fn run(&mut self, load: Load) -> Result<()> {
-        self.backlog.load.set(Some((load, self.open.end)));
+        *self.backlog.load.lock() = Some((load, self.open.end));
         let [first, end] = [load.warm_up, load.end].map(|at| self.backlog.due_by(load.start + at));
         self.result.due_records = end - first;
         let workload = self.backlog.input.workload.clone();
@@ -198,7 +199,7 @@ impl<S: Transactional + 'static> TaskLoop<S> {
 
     async fn process(&mut self, end: u64) -> Result<()> {
         if self.open.end < end {
-            self.backlog.batch_end.set(end);
+            self.backlog.batch_end.store(end, Relaxed);
             let (input, positions) = (&self.backlog.input, self.open.end..end);
             let batch = process(input, &mut self.state, positions, &mut self.timings).await?;
             self.batches.push((batch, self.timings.len()));
@@ -295,7 +296,7 @@ impl<S: Transactional + 'static> TaskLoop<S> {
 
     /// After [`Self::check_reads`]: flushes, and compares every row with the model.
     pub async fn check_state(&mut self) -> Result<()> {
-        self.backlog.load.set(None);
+        *self.backlog.load.lock() = None;
         self.settle().await?;
         for (store, shape) in self.backlog.input.workload.stores.iter().enumerate() {
             let (right, mut found) = (self.model.scan(store), Answer::default());
