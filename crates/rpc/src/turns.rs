@@ -33,7 +33,7 @@ pub(crate) fn note_idle() {
 
 pub(crate) struct ServingThread {
     pub runtime: Handle,
-    /// Jobs are charged in microseconds.
+    /// Jobs are charged in microseconds of CPU time.
     pub queue: FairQueue<AccountId>,
 }
 
@@ -122,12 +122,15 @@ impl NextTurn {
         };
         let waited_since = self.0.take().map(|(_, since)| since);
         seat.begin_turn(waited_since.unwrap_or(began));
+        // By the wall clock, a job whose turn was preempted would then wait as long again for the others.
+        let cpu_before = seat.env.thread_cpu_time();
         let outcome = run_turn(Class::Light, began + TURN, || work(cx));
         let took = seat.env.now() - began;
         let busy = BUSY.get() + took;
         BUSY.set(if busy < TURN { busy } else { Duration::ZERO });
         if waited_since.is_some() || busy >= TURN {
-            thread.queue.charge(&job, took.as_micros() as u64);
+            let cpu = seat.env.thread_cpu_time().saturating_sub(cpu_before);
+            thread.queue.charge(&job, cpu.as_micros() as u64);
             // Not at once, so that a connection with more to do is in the queue again by then.
             thread.runtime.spawn(async move {
                 match busy < TURN {
@@ -162,11 +165,18 @@ mod tests {
         /// The job of each step so far.
         done: Mutex<String>,
         accounts: [CpuAccount; 2],
+        /// For how long the thread loses its core in every hundredth step of job `q`.
+        preemption: Duration,
     }
 
     impl Platform for Steps {
         fn now(&self) -> Instant {
-            Instant::at(STEP * self.done.lock().len() as u32)
+            let preemptions = self.done.lock().matches('q').count() as u32 / 100;
+            Instant::at(self.thread_cpu_time() + self.preemption * preemptions)
+        }
+
+        fn thread_cpu_time(&self) -> Duration {
+            STEP * self.done.lock().len() as u32
         }
 
         fn wall_clock_ms(&self) -> u64 {
@@ -211,9 +221,13 @@ mod tests {
     /// Job `n` floods a thread, on which job `q` has one connection with short reads. Gives the steps from
     /// the first of `q` until one of the jobs is done. Connections that `are_new` name their job only
     /// with their first read.
-    async fn steps_of_both(connections: usize, steps_per_read: u32, are_new: bool) -> String {
+    async fn steps_of_both(
+        (connections, steps_per_read): (usize, u32),
+        are_new: bool,
+        preemption: Duration,
+    ) -> String {
         let (done, accounts) = Default::default();
-        let steps = Arc::new(Steps { env: Env::system(), done, accounts });
+        let steps = Arc::new(Steps { env: Env::system(), done, accounts, preemption });
         let threads = Threads::start(&Env::new(steps.clone()), 1.try_into().unwrap()).unwrap();
         let all_here = Arc::new(tokio::sync::Barrier::new(connections + 1));
         let connect = |(job, task): (&'static str, u32)| {
@@ -246,7 +260,7 @@ mod tests {
     #[tokio::test]
     async fn a_job_gets_half_a_thread_in_short_turns_however_another_floods_it() {
         for flood in [(1, 1), (20, 1), (1, 50), (20, 50)] {
-            let steps = steps_of_both(flood.0, flood.1, false).await;
+            let steps = steps_of_both(flood, false, Duration::ZERO).await;
             let share = steps.matches('q').count() as f64 / steps.len() as f64;
             let longest_wait = longest_wait(&steps);
             assert!((0.45..0.55).contains(&share), "{share} beside {flood:?}");
@@ -255,8 +269,14 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_job_is_not_charged_for_the_time_in_which_its_thread_had_no_core() {
+        let steps = steps_of_both((2, 1), false, 40 * TURN).await;
+        assert!(steps.contains('n') && longest_wait(&steps) <= 2 * TURN, "{steps}");
+    }
+
+    #[tokio::test]
     async fn a_job_does_not_wait_for_the_first_turn_of_each_new_connection() {
-        let steps = steps_of_both(20, 1, true).await;
+        let steps = steps_of_both((20, 1), true, Duration::ZERO).await;
         assert!(steps.contains('n') && longest_wait(&steps) <= 4 * TURN, "{steps}");
     }
 }
