@@ -84,6 +84,7 @@ impl Session {
         }
         let slot = node.reader.scheduler.queue(&self.gate, &request);
         let thread = (node.env.clone(), node.forest.cpu_account(request.job));
+        let _overload = slot.gives_way().then(|| node.forest.note_overload());
         drop(request);
         let run = move |slot| async move {
             let mut found = Found::default();

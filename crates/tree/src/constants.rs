@@ -309,6 +309,8 @@ pub const LONG_COMPACTION_BYTES: f64 = 256e6;
 pub const MAX_LEFT_OUT_SHARE: f64 = 1.0 / 16.0;
 /// A job floods a node with writes if it has more than this part of the memory for unflushed segments.
 pub const FLOOD_UNFLUSHED_PART: u64 = 2;
+/// With this share of that memory in use, segments are about to be refused, so flushes no longer give way to reads.
+pub const URGENT_UNFLUSHED_SHARE: f64 = 0.85;
 /// A write stall, for a tree at its cap of runs, starts at this rate.
 pub const STALL_FIRST_BYTES_PER_S: f64 = 512e6;
 /// The rate halves for each this much in the youngest run, which every flush then rewrites.
@@ -402,6 +404,9 @@ pub const STORAGE_CHUNKS_AHEAD: usize = 5;
 pub const COMPACTION_UPLOADS_AT_ONCE: usize = 2 * MIN_LOADS_IN_FLIGHT as usize;
 /// A flush or a compaction lets other work run after this many bytes of rows, which take about 0.3 ms.
 pub const OUTPUT_BYTES_PER_YIELD: usize = 256 << 10;
+/// The same while it gives way. Each yield costs a thread the rest of its time slice, so it then weighs about a tenth
+/// as much as a serving thread.
+pub const GIVING_WAY_STEP_BYTES: usize = 64 << 10;
 /// A large row that is copied as it is packed counts with this part of its size.
 pub const COPY_COST_PART: usize = 8;
 /// How many spilled runs are merged at once.

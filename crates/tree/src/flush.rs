@@ -182,7 +182,8 @@ async fn write(
         let rules = DropRules { older: Some(older), ..DropRules::new(meta, None) };
         let flush = flush(manifest.clone(), absorbed.clone(), batches.to_vec(), rules);
         let is_small = size_bytes(batches) + input_bytes(&absorbed) <= MAX_INLINE_FLUSH_BYTES;
-        let pool = if is_small { Pool::Storage } else { Pool::Flush };
+        // A thread that gave way would hold up its requests to storage.
+        let pool = if is_small && !manifest.io.gives_way() { Pool::Storage } else { Pool::Flush };
         let run = manifest.io.spawn_on(pool, flush).await?;
         Ok((absorbed, run))
     };

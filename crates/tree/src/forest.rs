@@ -190,6 +190,11 @@ impl Forest {
         self.resources.disk.as_ref()?.try_read().await
     }
 
+    /// The node has more reads than it can serve, until the result is dropped. Flushes then give way to other threads.
+    pub fn note_overload(&self) -> impl Send + use<> {
+        self.resources.overload.add(1)
+    }
+
     /// Memory held by all live [`UnflushedBatch`](crate::UnflushedBatch)es, as a share of what the budget allows
     /// them. May pass 1.
     pub fn unflushed_share(&self) -> f64 {

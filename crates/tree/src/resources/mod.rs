@@ -99,6 +99,8 @@ pub struct Resources {
     /// The size of the GETs for missed blocks that are in flight.
     pub span_bytes: Gauge,
     pub reads: Arc<ReadPool>,
+    /// The reads under way that came while the node had more than it could serve.
+    pub overload: Gauge,
     /// The tasks and small blocks of read-aheads, which no request's limits cover.
     pub read_aheads: ByteSemaphore,
     pub compactions: CompactionLimiter,
@@ -141,6 +143,7 @@ impl Resources {
             hedges: HedgePolicy::default(),
             span_bytes: Gauge::default(),
             reads: ReadPool::new(&env, &memory),
+            overload: Gauge::default(),
             read_aheads: ByteSemaphore::new(
                 config.memory_bytes / READ_AHEAD_MEMORY_PART,
                 SMALL_READ_BYTES,

@@ -83,6 +83,20 @@ async fn a_compaction_gives_way_to_other_threads_unless_a_tree_is_running_out_of
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_flush_gives_way_to_other_threads_only_while_its_node_is_overloaded() {
+    let (world, yields) = (World::new(1), Arc::new(Yields(Env::seeded(1), 0.into())));
+    let world = World { env: Env::new(yields.clone()), ..world };
+    let node = world.node(&Config::default(), None);
+    node.forest.limit_compactions(Some(0));
+    let writer = node.claim().await;
+    for is_overloaded in [false, true, false] {
+        let _overload = is_overloaded.then(|| node.forest.note_overload());
+        put(&writer, 0..10_000).await.unwrap();
+        assert_eq!(yields.1.swap(0, Relaxed) > 0, is_overloaded);
+    }
+}
+
 /// The flushes need a quarter of the GETs, for the runs that they merge and for compactions.
 #[tokio::test(start_paused = true)]
 async fn without_a_disk_reads_that_never_stop_missing_do_not_hold_back_flushes_for_good() {
