@@ -44,6 +44,7 @@ either what was chosen or a target that was missed.
 | [families](families.md) | How does one disk read find all of a card's rows? | Stores that share a key share a partition: a prefix, a tag and a suffix, with retention by tag. |
 | [row-counts](row-counts.md) | How does a short range know which runs it needs? | Its prefix's filter has the number of rows. Write-back and fewer merges of ids do not pay. |
 | [payment-cpu](payment-cpu.md) | Do fewer disk reads make a payment cheaper? | By 3 to 16%. The cost follows messages and wake-ups. |
+| [reads-targets](reads-targets.md) | Where do the targets for reads stand? | Filters meet theirs. Fewer disk reads would cost more CPU than they save, and the main number follows messages. |
 | [file-format](file-format.md) | How do index and filters fit 3 bytes a row? | Binary fuse filters, and a front-coded index of 4 KB blocks. |
 | [range-path](range-path.md) | How does "the newest ten" touch few runs? | The manifest bounds what follows each prefix, so old runs stay closed. |
 | [compaction-policy](compaction-policy.md) | Which runs are compacted, and when? | A binomial schedule, restated in sizes. It beat tiering narrowly. |

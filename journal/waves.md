@@ -77,3 +77,39 @@ So a long slice spares most readers the wait, though not the last hundredth, and
 Two pairs of `peak` ran on two cores each, at a raised priority on a machine with a load average of 200 to 300. Read p99 was 101 and 27 ms with long slices, and 150 and 31 without. The cores were not theirs alone, so that is weak evidence.
 
 **Wrong guess:** that a long slice [does nothing](node-cpu.md#the-third-pass). Beside a thread that never sleeps it does, since a reader preempts that anyway.
+
+## The worst seconds of the full peak
+
+`peak --cache-on-tmpfs` ran for its five minutes at `399d28e0`, on 32 quiet cores, with the seed 50311. The build had a fresh profile and no BOLT. It did 22,281 payments a core-second, with a read p99 of 8.8 ms, and **44 ms in the worst 5 s.**
+A script read each thread's `schedstat` once a second. Of 299 seconds, 38 had a p99 over 10 ms.
+
+| the seconds, by their p99 | the best half | the next 40% | the worst 10% |
+| --- | --- | --- | --- |
+| read p99; that of a bare echo, ms | 6.8; 2.9 | 8.3; 3.5 | 18.0; 5.9 |
+| idle; stolen by the host, % | 13.9; 0.1 | 11.7; 0.2 | 6.7; 1.2 |
+| compacted; flushed, MB a second | 295; 126 | 326; 140 | 369; 143 |
+| cores: workers | 11.3 | 11.5 | 11.5 |
+| serving threads, and how many were busy | 7.3, 30 | 7.5, 36 | 7.8, 56 |
+| compactions and flushes | 1.6 | 1.8 | 2.2 |
+| storage threads, and the disk cache's writes | 1.9 | 2.1 | 2.5 |
+| the stand-ins and the checker | 4.8 | 4.9 | 5.2 |
+| threads of workers that waited for a core, on average | 21 | 25 | 40 |
+
+**The p99 follows the idle share, and two things take that away.**
+
+- **One wave, in seconds 26 to 34 of the load.** Compactions wrote 450 to 525 MB a second, against a mean of 315. Trees reached 11 and 12 runs, so the backlog raised the pace to 850. Idle time fell to 2%, and one second had a p99 of 92 ms.
+  Later bursts lasted a second or two, and their p99 stayed under 14.
+- **The host, in seconds 285 to 295.** It took 2 to 6% of the CPU, while compactions were at their mean. Idle time again fell to 2%, and the p99 was 12 to 22 ms.
+
+**Wrong guess:** that the waves were still several times the mean. They are 1.6 times it. But a written byte costs 11 ns in all, with the stand-in's part, so 200 MB a second more are over two of the four idle cores.
+
+We take the wave to be the families' first compactions of everything. Their stagger only lowered the threshold, to between 0.28 and 0.5 of the oldest run, for the sake of a bound on space that is at 0.8.
+
+| `peak --scale 0.015 --tasks 18` for 240 s, at once on three busy cores | disk reads | bytes written |
+| --- | --- | --- |
+| 0.28 to 0.5 | 0.71 | 820 |
+| both ways: 0.28 to 0.73 | 0.73 | 767 |
+| 0.44 to 0.8 | 0.78 | 778 |
+
+**Two experiments were lost.** Seven variants at a scale of 0.04 wrote their reports to one file. And a full `peak` whose compactions asked for at most 16 times their tree's flushes, in place of 64, fell 40 s behind with half of the machine idle.
+An earlier run had been killed on that machine, and had probably left its files in tmpfs. So that says nothing of the bound, which stays at 64.

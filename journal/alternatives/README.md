@@ -16,6 +16,7 @@ git -C ../tiering apply "$PWD/journal/alternatives/tiering.patch"
 | --- | --- | --- | --- |
 | [refuse-versioned](refuse-versioned.patch) | `b1ec8588` | Stops a node on a bucket that keeps old versions, until a flag is given. | [It turns a cost into an outage](../other-storage.md#versions-of-leases). |
 | [scheduler-switches](scheduler-switches.patch) | `f374a427` | Queues large segments in the backlog, and lets light tasks catch up with larger reads, with switches for those and for the turns and yields. | [Neither reached its target](../scheduler.md#on-a-quiet-machine). |
+| [compaction-switches](compaction-switches.patch) | `d09341dc` | Switches for when a family compacts everything (`X_SHARE`, `X_FLUSHES`, `X_SYM`), for the pacer (`X_SPEED`, `X_STEADY`) and for the runs at rest (`X_RUNS`). Only for measuring. | [Fewer reads cost more CPU](../reads-targets.md#disk-reads-against-bytes-written). |
 | [cache-bypass](cache-bypass.patch) | `2645b820` | Sends Flink's rows past a write-back cache that saves little. | [The loss that it was built for was the JIT compiler's](../flink-write-back.md#wrong-guesses-and-what-lost). |
 | [prefetch-pieces](prefetch-pieces.patch) | `865de4f6` | Prefetches the pieces of Flink's large values. | [It gained nothing with little memory](../flink-family.md#what-stands-in-the-way). |
 | [small-chunks](small-chunks.patch) | `15a816e0` | Stores Flink's trimmed lists in smaller chunks. | [It was written, and never run](../flink-family.md#what-stands-in-the-way). |
