@@ -53,10 +53,11 @@ pub fn choose(
         let expired = expired_bytes(oldest, settings, now);
         // While a tree only grows this frees nothing, so a replay has it done once, at its end.
         let only_grows = stats.is_filling && !is_overwritten(runs);
-        // Never later, which would break the bound on space.
-        let is_mixed = settings.shortest_retention_ms() != settings.retention_ms;
-        let share = if is_mixed { FAMILY_REPLACED_SHARE } else { REPLACED_SHARE };
-        let share = share * (1.0 - stats.stagger.abs());
+        // Never above `REPLACED_SHARE`, which would break the bound on space.
+        let share = match settings.shortest_retention_ms() == settings.retention_ms {
+            true => REPLACED_SHARE * (1.0 - stats.stagger.abs()),
+            false => REPLACED_SHARE.min(FAMILY_REPLACED_SHARE * (1.0 + stats.stagger)),
+        };
         if !dies_of_age && !only_grows && younger > share * (oldest.bytes as f64 - expired) {
             return Some(shorten(0));
         }
