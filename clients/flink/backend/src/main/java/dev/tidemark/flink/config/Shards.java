@@ -18,7 +18,7 @@ public record Shards(KeyGroupRange keyGroups, int groupsPerShard, int spareParti
   /** What a subtask has of one shard. */
   public record Part(int partition, KeyGroupRange keyGroups) {}
 
-  /** Each written partition costs a checkpoint two PUTs, so more than this must be asked for. */
+  /** Each partition takes memory of its nodes, so more than this must be asked for. */
   private static final int MAX_DEFAULT_SHARDS = 1024;
 
   /** {@code count} is null for the default. */
