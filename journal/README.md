@@ -136,6 +136,7 @@ either what was chosen or a target that was missed.
 | [kafka-time-index](kafka-time-index.md) | How does a task that emits on close move in seconds? | Each record gets a second, empty row in the same segment, whose key begins with its time. |
 | [kafka-poll-ahead](kafka-poll-ahead.md) | Why did a stream thread still wait for its prefetches? | Streams began each poll at once. Tasks now stay one poll behind. Also: 30 minutes of payments, and operators with equal memory. |
 | [kafka-misses](kafka-misses.md) | What stops Kafka Streams short of its speed targets? | Payments are bound by the stream thread's own work. Timers and windows that emit on close were slower than RocksDB, and are profiled there. |
+| [clients-against-rocksdb](clients-against-rocksdb.md) | Is an ordinary Flink or Kafka Streams job as fast as on RocksDB? | This is the current account. Flink is level at worst. Streams is ahead on heavy operators, and behind on light ones, `suppress()` and windows that emit on close. |
 | [stream-thread](stream-thread.md) | What keeps Streams' operators below a cached RocksDB? | Our thread computes as much as RocksDB's, and the store is under half of either. Nodes and the JIT compiler take the rest. |
 | [java-reader](java-reader.md) | How does another Java service read a Streams job's stores? | Through the nodes alone, with the job's serdes and its number of partitions. |
 | [kafka-versions](kafka-versions.md) | How does one jar hook into Kafka 3.9 to 4.4, both group protocols, Spring and the test driver? | It is compiled against the newest, and stands in for each hook that is missing. |

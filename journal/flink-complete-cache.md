@@ -1,5 +1,7 @@
 # Why a family's cache has no tree of all its rows
 
+The ratios to RocksDB here are of earlier builds. [Another entry](clients-against-rocksdb.md) has the current ones.
+
 **The problem.** A partition that begins empty is wholly known, as one ordered span that every write goes into. Evictions cut it into thousands, and the small ones stay for good.
 Each lookup and write of a Flink job then searched that tree. It was 6 to 7% of q7's TaskManager, and rows that no one read again were copied into it.
 

@@ -1,5 +1,7 @@
 # A Flink operator as one family, with lists in chunks and large values in pieces
 
+The ratios to RocksDB here are of earlier builds. [Another entry](clients-against-rocksdb.md) has the current ones.
+
 **The problem.** A row's key began with its state, so a record that touched three states read three places on a node's disk. Each state with a TTL had a store of its own,
 which every checkpoint paid for. A list had a row for each element. A large value was sent whole for any change, and one of over 8 MiB ended the job.
 All four are matters of stored bytes, so they changed at once. `RowKeys`, `Elements` and `LargeValues` have the layout.

@@ -1,5 +1,7 @@
 # Flink writes back
 
+The ratios to RocksDB here are of earlier builds. [Another entry](clients-against-rocksdb.md) has the current ones.
+
 **The problem.** Every call of a Flink state crossed the whole client core, and every version of a row went to a node. A job with 20 values of 160 KiB sent 4.9 GB for 3.3 MB of state.
 Replacing a list of 200 made 267 writes. Nexmark's 15 stateful queries did 1.06 times RocksDB's work for each core, where Flink's heap backend does 2.4.
 But state is saved only at a checkpoint, so only a row's last version before one has to leave the worker.

@@ -1,5 +1,7 @@
 # What stops Kafka Streams short of its speed targets?
 
+The ratios to RocksDB here are of earlier builds. [Another entry](clients-against-rocksdb.md) has the current ones.
+
 **The problem.** Payments with 1,000 events a card ran at [3.0 times RocksDB](third-speed-levers.md#kafka-streams) for each thread, where the target is 4.
 `operators` had never run with equal memory and state of 8 times that, where each job should match RocksDB and the median should be 2 times.
 

@@ -1,5 +1,7 @@
 # What keeps Streams' operators below a cached RocksDB?
 
+The ratios to RocksDB here are of earlier builds. [Another entry](clients-against-rocksdb.md) has the current ones.
+
 **The problem.** The target is a median of 1.4 times a RocksDB that caches all its state, with none below 1. Nine jobs had given 0.85, and the stream thread's own work was blamed.
 
 **The target is missed.** 30 of the 34 jobs have a median of **0.80**, from 0.45 to 1.04. Our stream thread computes about as much as RocksDB's. The rest of the gap here is the nodes and the JIT compiler, which shared its three cores.

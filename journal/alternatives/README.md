@@ -18,7 +18,7 @@ git -C ../tiering apply "$PWD/journal/alternatives/tiering.patch"
 | [scheduler-switches](scheduler-switches.patch) | `f374a427` | Queues large segments in the backlog, and lets light tasks catch up with larger reads, with switches for those and for the turns and yields. | [Neither reached its target](../scheduler.md#on-a-quiet-machine). |
 | [compaction-switches](compaction-switches.patch) | `d09341dc` | Switches for when a family compacts everything (`X_SHARE`, `X_FLUSHES`, `X_SYM`), for the pacer (`X_SPEED`, `X_STEADY`) and for the runs at rest (`X_RUNS`). Only for measuring. | [Fewer reads cost more CPU](../reads-targets.md#disk-reads-against-bytes-written). |
 | [cache-bypass](cache-bypass.patch) | `2645b820` | Sends Flink's rows past a write-back cache that saves little. | [The loss that it was built for was the JIT compiler's](../flink-write-back.md#wrong-guesses-and-what-lost). |
-| [prefetch-pieces](prefetch-pieces.patch) | `865de4f6` | Prefetches the pieces of Flink's large values. | [It gained nothing with little memory](../flink-family.md#what-stands-in-the-way). |
+| [prefetch-pieces](prefetch-pieces.patch) | `865de4f6` | Prefetches the pieces of Flink's large values. | [It gained nothing with little memory](../flink-family.md#what-stands-in-the-way). [Another form](../clients-against-rocksdb.md#what-was-changed-last) is in the product. |
 | [small-chunks](small-chunks.patch) | `15a816e0` | Stores Flink's trimmed lists in smaller chunks. | [It was written, and never run](../flink-family.md#what-stands-in-the-way). |
 | [tiering](tiering.patch) | `fc74457` | Compacts runs of like size, in place of the binomial schedule. | [Narrowly](../compaction-policy.md#the-other-side-tiering-over-a-levelled-last-run): it rewrites more in small trees, and has more runs at its worst. |
 | [hot-blocks](hot-blocks.patch) | `42bc3a0` | Caches and saves hot blocks, in place of hot rows. | [The working set no longer fitted](../cold-cache.md) in three times the memory. |
