@@ -44,6 +44,8 @@ pub(crate) struct Writer {
     hurried_until: Mutex<Option<Instant>>,
     /// The next bundle may be due sooner.
     pub wanted: Notify,
+    /// A task has begun to wait for the next bundle.
+    hurried: Notify,
     /// There may be a slot to load.
     assigned: Notify,
     /// There may be pieces to copy.
@@ -102,8 +104,19 @@ impl Writer {
     pub fn new(env: Env, storage: Storage, author: Author) -> Self {
         let ledger = Ledger::new(author, env.now()).into();
         let hurried_until = Some(env.now()).into();
-        let (wanted, assigned, loaded, progress) = Default::default();
-        Self { env, storage, author, ledger, hurried_until, wanted, assigned, loaded, progress }
+        let (wanted, hurried, assigned, loaded, progress) = Default::default();
+        Self {
+            env,
+            storage,
+            author,
+            ledger,
+            hurried_until,
+            wanted,
+            hurried,
+            assigned,
+            loaded,
+            progress,
+        }
     }
 
     /// Ends once it finds its seal.
@@ -132,6 +145,7 @@ impl Writer {
     pub fn hurry(&self) {
         let until = self.env.now() + HURRIED_INTERVAL.1;
         self.hurried_until.lock().iter_mut().for_each(|it| *it = until);
+        self.hurried.notify_waiters();
     }
 
     pub fn hurry_for_good(&self) {
@@ -193,13 +207,19 @@ impl Writer {
                     _ = env.timeout(wait, self.wanted.notified()).await
                 }
                 Some(_) => {
+                    let hurried = self.hurried.notified();
                     let cost = match *self.hurried_until.lock() {
                         Some(until) if env.now() < until => HURRIED_INTERVAL.0,
                         Some(_) => COMMIT_INTERVAL,
                         None => Duration::ZERO,
                     };
                     let wait = pace.wait_for(env.now(), cost, COMMIT_INTERVAL * COMMIT_BURST);
-                    env.sleep(wait.max(GATHERING)).await;
+                    // A task that begins to wait meanwhile cuts the usual pause short.
+                    if cost < COMMIT_INTERVAL || wait <= GATHERING {
+                        env.sleep(wait.max(GATHERING)).await;
+                    } else if env.timeout(wait, hurried).await.is_ok() {
+                        continue;
+                    }
                     pace.take(env.now(), cost);
                     let upload = self.ledger.lock().begin(env.now());
                     if !self.commit(upload).await {

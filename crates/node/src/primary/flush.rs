@@ -137,8 +137,8 @@ impl Flusher<'_> {
         }
     }
 
-    /// Starts the next flush while one runs, if it grows large. The owner would otherwise block on a
-    /// full tail while the two ran one after the other.
+    /// Starts the next flush while one runs, if it grows large or an open waits for it. The owner would otherwise
+    /// wait while the two ran one after the other.
     async fn start_pipelined(&self) -> Flush {
         loop {
             {
@@ -148,8 +148,11 @@ impl Flusher<'_> {
                     true => under_way < MAX_REPLAY_FLUSHES,
                     false => under_way < 2 && self.primary.writer.has_spare_run_slots(),
                 };
-                if state.schedule.wants_pipelining()
-                    && state.offsets.is_settled()
+                let is_wanted = match state.offsets.is_changing_hands() {
+                    true => state.schedule.waiting_bytes > 0,
+                    false => state.schedule.wants_pipelining() && state.offsets.is_settled(),
+                };
+                if is_wanted
                     && has_room
                     && let Some(flush) = state.next_flush(self.env.now())
                 {
@@ -166,7 +169,7 @@ impl Flusher<'_> {
     async fn write(&self, mut flush: Flush) -> Result<Flush, Error> {
         let mut run = self.primary.writer.start_pipelined_flush(flush.batches.clone()).await?;
         let mut state = self.primary.state();
-        if state.is_replaying(flush.meta.offset) {
+        if state.is_replaying(flush.meta.offset) && state.offsets.is_settled() {
             run = run.without_records();
             state.offsets.replace_flushing(&flush.batches, run.clone());
             state.schedule.flushing_memory_bytes -= std::mem::take(&mut flush.memory_bytes);

@@ -95,6 +95,16 @@ impl<B: Clone> Offsets<B> {
         ownership(&self.applied) == ownership(&self.durable)
     }
 
+    /// Whether an open is waiting for its manifest, and keeps the partition's rows and settings. A run for it can then
+    /// be written under the present manifest.
+    pub fn is_changing_hands(&self) -> bool {
+        let Self { applied, durable, .. } = self;
+        !self.is_settled()
+            && durable.exists()
+            && applied.exists()
+            && (applied.incarnation, &applied.settings) == (durable.incarnation, &durable.settings)
+    }
+
     /// Rule 3: only the current epoch may write, and not from the moment that a newer open begins.
     pub fn check_epoch(&self, epoch: Epoch) -> Result<(), Refusal> {
         let current = self.applied.epoch;
@@ -194,8 +204,8 @@ impl<B: Clone> Offsets<B> {
     /// The same, even if nothing has changed here.
     pub fn force_flush(&mut self) -> (Vec<B>, PartitionMeta) {
         assert!(
-            self.flushing.is_empty() || self.is_settled(),
-            "an open or a drop overlaps a flush"
+            self.flushing.is_empty() || self.is_settled() || self.is_changing_hands(),
+            "a drop, or an open that changes the store, overlaps a flush"
         );
         let batches = self.waiting().to_vec();
         self.flushing.push_back(batches.len());

@@ -12,6 +12,7 @@ mod late_uploads;
 mod many_claims;
 mod missing_files;
 mod named_snapshots;
+mod quick_opens;
 mod restores;
 mod shared_link;
 mod snapshot_copies;
