@@ -191,7 +191,10 @@ async fn write(
         if let Some(youngest) = compactions.reserve_run_at_cap() {
             return write_over(vec![youngest]).await;
         }
-        if can_merge(manifest, batches)
+        // A task stands still while its open flushes, so that leaves any merge to later ones.
+        let is_for_open = manifest.version().meta.as_ref().is_some_and(|it| it.epoch != meta.epoch);
+        if !is_for_open
+            && can_merge(manifest, batches)
             && let due = compactions.reserve_due_runs(size_bytes(batches), meta)
             && !due.is_empty()
         {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_limits::MemoryLedger;
-use tidemark_protocol::{Settings, Timestamp};
-use tidemark_tree::{Config, Writer};
+use tidemark_protocol::{Epoch, Settings, Timestamp};
+use tidemark_tree::{Config, PartitionMeta, Writer};
 
 use crate::world::{Disk, Node, World, all_rows, head, key, put, records, value};
 
@@ -51,6 +51,21 @@ async fn rows_that_each_flush_overwrites_take_no_gets_to_merge() {
         put(&writer, 0..FLUSHES).await.unwrap();
     }
     assert_eq!(node.metric("background_gets"), gets);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flush_that_an_open_waits_for_merges_no_run() {
+    let rewritten_bytes = async |epoch| {
+        let (_world, node, writer) = write(&config(), None, u64::MAX).await;
+        node.forest.limit_compactions(Some(0));
+        let before_bytes = node.metric("compacted_bytes");
+        let batch = writer.batch(records([(b"new".to_vec(), Some(value(0)), 0)]), Timestamp::ZERO);
+        let meta = PartitionMeta { epoch, ..head(Settings::default()) };
+        writer.publish(vec![batch], meta).await.unwrap();
+        node.metric("compacted_bytes") - before_bytes
+    };
+    assert!(rewritten_bytes(Epoch(0)).await > 0);
+    assert_eq!(rewritten_bytes(Epoch(1)).await, 0);
 }
 
 #[tokio::test(start_paused = true)]
