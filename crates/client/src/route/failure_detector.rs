@@ -34,6 +34,8 @@ pub(crate) struct FailureDetector {
     is_ticking: AtomicBool,
     /// Waiting reads should look again: a verdict has changed, or a round has ended.
     changed: Notify,
+    /// The same, and at each tick.
+    ticked: Notify,
     ticks: AtomicU64,
 }
 
@@ -63,15 +65,16 @@ impl FailureDetector {
         WaitingRead(self, node)
     }
 
-    /// Completes at the first change of a verdict after this call, or at the end of the round.
-    pub(crate) fn changed(&self) -> Notified<'_> {
-        self.changed.notified()
+    /// Completes at the first change of a verdict after this call, or at the end of the round. For a read that
+    /// `is_impatient`, each tick ends one.
+    pub(crate) fn changed(&self, is_impatient: bool) -> Notified<'_> {
+        if is_impatient { &self.ticked } else { &self.changed }.notified()
     }
 
     /// Completes once `condition` holds. It is checked at each change of a verdict, and each round.
-    pub(crate) async fn until(&self, mut condition: impl FnMut() -> bool) {
+    pub(crate) async fn until(&self, is_impatient: bool, mut condition: impl FnMut() -> bool) {
         loop {
-            let changed = self.changed();
+            let changed = self.changed(is_impatient);
             if condition() {
                 return;
             }
@@ -82,6 +85,7 @@ impl FailureDetector {
     pub(super) fn set_suspect(&self, node: &Node, is_suspect: bool) {
         if node.liveness.set_suspect(is_suspect) {
             self.changed.notify_waiters();
+            self.ticked.notify_waiters();
         }
     }
 
@@ -99,6 +103,7 @@ impl FailureDetector {
                 self.set_suspect(node, true);
             }
         });
+        self.ticked.notify_waiters();
         if (self.ticks.fetch_add(1, Relaxed) + 1).is_multiple_of(TICKS_PER_ROUND) {
             self.changed.notify_waiters();
         }

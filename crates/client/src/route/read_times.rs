@@ -110,12 +110,13 @@ impl ReadTimes {
     }
 
     /// Whether a read that has `waited` for `side` is more likely stuck than in a queue: it has taken far
-    /// longer than any lately. A node that has been answering gets time for object storage too.
+    /// longer than any lately. A primary that has been answering gets time for object storage too. A standby
+    /// gets none: its files are the first to leave a full disk, and the primary most likely has them.
     pub(crate) fn is_overdue(&self, slow: Duration, side: Side, waited: Duration) -> bool {
         let State { averages, longest, .. } = *self.0.lock();
         let Average { fades_from, is_on_trial, .. } = averages[side as usize];
-        let least =
-            if is_on_trial || fades_from.is_some() { slow } else { slow * STUCK_SLOW_READS };
+        let may_fetch = side == Side::Primary && !is_on_trial && fades_from.is_none();
+        let least = if may_fetch { slow * STUCK_SLOW_READS } else { slow };
         waited > least && waited.as_secs_f32() > OVERDUE_FACTOR * longest
     }
 

@@ -42,6 +42,29 @@ async fn reads_leave_a_primary_that_is_much_slower_within_a_second_and_return_wh
     assert_eq!(read_for(TEN_SECONDS).await[1], 0);
 }
 
+/// A full disk evicts a standby's cold chunks first, and the primary still has them.
+#[tokio::test(start_paused = true)]
+async fn a_read_that_waits_for_object_storage_on_the_standby_is_answered_by_a_slow_primary() {
+    let world = World::new(|_| {});
+    let mut task = world.open().await.unwrap();
+    let script = |standby: Duration| {
+        world.nodes.script(move |node, body| match is_read(body) {
+            true => Cue::ReplyLate(if node == FIRST { 20 * MS } else { standby }),
+            false => Cue::ReplyLate(MS),
+        });
+    };
+    script(MS);
+    while world.nodes.reads(SECOND) < 100 {
+        get(&mut task, "key").await;
+        world.env.sleep(10 * MS).await;
+    }
+    script(200 * MS);
+    let (began, before) = (world.env.now(), world.nodes.reads(SECOND));
+    get(&mut task, "key").await;
+    let took = world.env.now() - began;
+    assert!(world.nodes.reads(SECOND) > before && took < 50 * MS, "{took:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn segments_and_opens_go_through_the_standby_only_while_the_primary_is_out_of_reach() {
     let world = World::new(|_| {});
