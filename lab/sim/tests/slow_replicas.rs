@@ -337,3 +337,58 @@ async fn large_rows_are_read_although_each_get_outlasts_the_first_attempt() {
     network.start(NODES[0], &Storage::new(env.clone(), slow)).await;
     assert_eq!(task.range(Store(0), KeyRange::all().into()).await.map(|rows| rows.len()), Ok(8));
 }
+
+/// Slow with the listings of files, which each claim waits for.
+struct SlowClaims(Env, Arc<Cloud>);
+
+#[async_trait]
+impl Bucket for SlowClaims {
+    async fn get(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error> {
+        self.1.get(path, unless).await
+    }
+
+    async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        self.1.get_range(path, range).await
+    }
+
+    async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
+        self.1.put(path, bytes, condition).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
+        self.0.sleep(Duration::from_secs(4) * prefix.starts_with("files/").into()).await;
+        self.1.list(prefix).await
+    }
+
+    async fn delete(&self, paths: &[String]) -> Result<(), Error> {
+        self.1.delete(paths).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slot_that_moves_on_before_its_claims_have_ended_waits_for_its_target() {
+    const ALL: [&str; 5] = ["first", "second", "third", "fourth", "fifth"];
+    let env = &Env::seeded(1);
+    let cloud = Arc::new(Cloud::in_memory(env.clone()));
+    let storage = Storage::new(env.clone(), Arc::new(SlowClaims(env.clone(), cloud)));
+    let network = PerfectNetwork::without_pieces(env, 2 * SLOTS);
+    for address in ALL {
+        network.start(address, &storage).await;
+    }
+    let config = Config { cache_bytes: 0, ..Config::new(ALL) };
+    let client = &Client::on(env.clone(), network.clone(), config);
+    let mut tasks = join_all((0..2 * SLOTS).map(|index| busy_once(client, "job", index))).await;
+    let drains = async {
+        env.sleep(Duration::from_secs(10)).await;
+        client.drain(ALL[0]).await.unwrap();
+        while client.status(ALL[0]).await.unwrap().metrics["primary_partitions"] > 0 {
+            env.sleep(Duration::from_millis(100)).await;
+        }
+        client.drain(ALL[1]).await.unwrap();
+    };
+    tokio::join!(biased; join_all(tasks.iter_mut().map(|task| work(env, task, 60))), drains);
+
+    let metrics = join_all(ALL[2..].iter().map(|node| client.status(node))).await;
+    let sum = |name: &str| metrics.iter().map(|it| it.as_ref().unwrap().metrics[name]).sum::<u64>();
+    assert_eq!((sum("primary_partitions"), sum("reads_behind")), (2 * u64::from(SLOTS), 0));
+}

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_cluster::Member;
+use tidemark_cluster::{Member, Role};
 use tidemark_env::{Env, Instant};
 use tidemark_protocol::{PartitionId, wire};
 use tidemark_tree::Tree;
@@ -37,6 +37,8 @@ pub(crate) struct Replica {
     /// Weak, since a primary is kept alive by its own task.
     pub(super) primary: Mutex<Weak<PrimaryPartition>>,
     pub(super) claiming: tokio::sync::Mutex<()>,
+    /// Whether its last claim has ended in an error.
+    pub(super) has_failed_claim: AtomicBool,
 }
 
 impl Replica {
@@ -57,6 +59,7 @@ impl Replica {
             idle,
             primary,
             claiming,
+            has_failed_claim: AtomicBool::default(),
         }
     }
 
@@ -93,6 +96,14 @@ impl Replica {
 
     pub fn primary(&self) -> Option<Arc<PrimaryPartition>> {
         self.last_primary().filter(|primary| !primary.state().ended)
+    }
+
+    /// Whether the placement has made it a primary, and it is to be claimed without waiting for its owner.
+    pub fn is_due_for_claim(&self, member: &Member) -> bool {
+        matches!(member.role(&self.id.task), Role::Primary(_))
+            && self.primary().is_none()
+            && !self.is_idle()
+            && self.tree.view().is_some()
     }
 
     /// The partition's health, if this is its primary.

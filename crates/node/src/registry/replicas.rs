@@ -231,6 +231,10 @@ impl Registry {
         !has_unknown && !self.is_overgrown() && self.shortage.lock().is_over()
     }
 
+    pub(super) fn is_due_for_claim(&self, replica: &Replica) -> bool {
+        self.member.get().and_then(Weak::upgrade).is_some_and(|it| replica.is_due_for_claim(&it))
+    }
+
     /// Evicts replicas for the sake of the primaries that were refused since the last call, or because
     /// they have outgrown the node.
     pub fn reclaim(&self) {
