@@ -3,6 +3,80 @@
 **The problem.** `failover` paused tasks for up to 426 ms, against a target of 100. In the full `rebalance`, the slowest 1% of moves took 5 s, against a target of 1.
 Traces at a scale of 0.06 had suggested a cause for each: a claim that turns reads to files which are not local, and moved tasks that start with no cache and no filter.
 
+## Where it stands
+
+This section is current. Those after [its two accounts](#the-waits-of-one-move) are older.
+
+| target | last measured | what stands in the way |
+| --- | --- | --- |
+| `rebalance`: move p99 under 1 s | **2.9 and 2.5 s,** with no frozen worker, and before opens were pipelined | [Storage's latency, and then CPU.](#the-waits-of-one-move) An open takes a file's PUT and up to two bundles, each of two requests in a row. Then all tasks read their backlog at once, with empty caches. |
+| the same: on time again in 3 s | **6 to 7 s** until read p99 was under 100 ms. That build's was over 10 before the move too. | CPU. The opens leave a second's backlog, and the machine can do only 1.3 to 1.6 times the offered rate. |
+| `failover --scale 0.75`: no pause of 100 ms | **193 ms,** before the mend; 82 in the seconds without a GET | [The read that needed a GET](#the-read-that-needed-a-get) is mended. One whose primary is dead or frozen still waits for a GET if the standby's disk is full. |
+| A steady cluster moves nothing. | [No claim in 200 s of the full peak](where-the-time-goes.md#the-full-peak-1) | Nothing. [A cluster's first two minutes](zones-and-restarts.md#on-bundles) are not steady. |
+
+## The waits of one move
+
+We logged each wait of each task, in one full-size run on 32 quiet cores, built from an outdated profile without BOLT. All 600 tasks moved four times, 16 s apart, each time with other settings. No worker froze.
+Each cell has the median and the 99th percentile, in ms. The second move found the machine already behind, with a read p99 of 138 ms, and is left out.
+
+| wait | as it was | opens hurry the bundles, and merge no runs; twice |
+| --- | --- | --- |
+| the log's fence | 2; 47 | 1; 11 and 1; 14 |
+| the open's file | 132; 335 | 102; 216 and 103; 212 |
+| the same where it merged runs, as a seventh did | 172; 348 | none |
+| its bundle, with the wait for the one before | **551; 832** | 609; 768 and 502; 788 |
+| a partition's whole open | 771; 1,338 | 813; 1,011 and 684; 1,082 |
+| the same where it met a running flush, as 11 to 16% did | 1,074; 1,405 | 1,108; 1,555 and 1,005; 1,432 |
+| the replay | 0; 4 | 0; 5 and 0; 4 |
+| **until the task has opened** | **1,006; 1,441** | 905; 1,419 and 795; 1,374 |
+| its first read | 433; 970 | 514; 925 and 481; 835 |
+| its second read | 300; 963 | 268; 926 and 271; 793 |
+| the log's commit | 10; 201 | 9; 166 and 9; 90 |
+| **the move** | **1,875; 2,835** | 1,793; 2,878 and 1,697; 2,466 |
+
+**So those two changes shortened the usual open, and not the slowest,** which are those behind a running flush. Such an open began its upload only after that flush's bundle, and so missed the next one too.
+It is now pipelined behind the flush, as a large flush is. That came after this run. In a test with uploads of 1 s, the open takes 1 s and not 1.9.
+
+| the first move, by second | before | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- | --- |
+| payments committed, thousands | 505 | 92 | 377 | 747 | 659 |
+| lookups on nodes, thousands | 496 | 560 | 1,480 | 725 | 667 |
+| disk reads, thousands | 526 | 170 | 739 | 758 | 731 |
+| cores: nodes; workers | 14; 13 | 10; 3 | 17; 11 | 15; 12 | 16; 12 |
+
+Blindness triples the lookups for one second, and adds hardly any disk reads: there is one for each payment before and after. Filters need no scan, since they are the files' own. Each partition flushes once more, in the second in which the workers are idle.
+From the second second on the cores are full, and the backlog is gone after about four. The busiest tasks get only an equal share of a core, so read p99 was over 100 ms for 6 to 7 s.
+
+**What the open could be.** A small model of a node's bundles, with requests of 20 to 200 ms and no CPU, gave these times for 300 partitions, in seconds. Each is the mean of 25 runs of four nodes.
+
+| | a flush age of 5 s: median; p99 | of 60 s | built |
+| --- | --- | --- | --- |
+| as it was | 0.65; 1.33 | 0.69; 0.92 | |
+| Opens hurry the bundles. | 0.59; 1.19 | 0.59; 0.80 | yes |
+| and are pipelined behind a running flush | 0.62; **0.88** | 0.58; 0.78 | yes |
+| and a bundle waits for the opens that are uploading | 0.59; 0.95 | 0.57; 0.62 | No: another mechanism, which gains only where flushes are rare. |
+| in place of that, a bundle's PUTs go beside the last one's look for the seal | 0.49; 0.86 | 0.51; 0.71 | No: it changes the protocol that was modelled. |
+
+**Our wrong guess** was that an open's file should be a piece whatever its size. The file takes 0.1 s, mostly beside the bundle before, and a node's 300 files would make a bundle of about 100 MB.
+
+**Why 1 s is out of reach here.** With rule 1 and this storage, the slowest opens take 0.9 s on idle cores. A task's first commit then follows two reads of its backlog, and those of 600 tasks fill this machine for 0.8 s.
+At a scale of 0.04, where the cores are half idle, the same four moves had medians of 0.8 to 1.0 s, and their slowest tasks took 1.1 to 1.4 s. That was without the pipelining too.
+
+## The read that needed a GET
+
+We logged the state of the file at each miss, in one `failover --scale 0.75 --seconds 100` on 32 quiet cores. It had one miss, 20 s after the kill and before the freeze. That second had the longest pause, **193 ms.** The next longest was 82, as the claims ended.
+
+The miss was on a **standby whose primary was alive.** Three disks then had to hold what four had, so the standby had evicted the cold 1.7 MB of a file of 3.8, which was 68 s old. It had all chunks that the primary had reported as hot, so it took reads.
+**So no read had turned to a manifest whose files were not local,** which is what we had suspected. The client had sent this read there by its own choice, and then did not ask the primary: a read looked at its age only every 200 ms, and a node that had been answering got 320.
+
+| option | verdict |
+| --- | --- |
+| A standby takes reads only while it has every chunk. | At a freeze, each standby with a full disk would first wait 100 ms for its probe of the primary. |
+| A standby refuses a read that misses, if its primary answers a probe. | It would serve all clients. But a primary with a slow disk answers probes too, and without disks most standbys miss. |
+| **The client asks the primary too, once the standby has taken twice as long as the task's longest recent read, and 5 ms.** | Chosen. Only such reads look at their age at each tick. In a test the read takes under 50 ms, where it took the standby's 200. |
+
+Only the Rust client does so. In the same run, standbys switched 6,042 times to a manifest whose downloads had taken over 2 s. We did not note when. No read met one of those files.
+
 ## A claim's files
 
 A primary that dies may have committed a file that its standby never heard of. The claim finds it in the manifest. The code had three ways to go on without it, and each now has a test in `fills.rs` that failed before.
@@ -88,7 +162,7 @@ These are single runs of 100 s, all on bundles. The first three were built from 
 
 In the second run, both pauses of over 100 ms came in seconds in which waves ran one at a time. The ledger was then short only by promises: allocated memory never reached its reserve.
 
-**What is left is a GET.** In the last two runs the only pause of over 100 ms came in a second with one such GET, which takes 20 to 200 ms. The kill cost 83 and 63 ms. We did not find why those few reads meet a file that is not local.
+**What is left is a GET.** In the last two runs the only pause of over 100 ms came in a second with one such GET, which takes 20 to 200 ms. The kill cost 83 and 63 ms. [The cause was found later.](#the-read-that-needed-a-get)
 
 ## A moved task, on bundles
 
@@ -103,4 +177,4 @@ Single runs of the full `rebalance`, with that outdated profile. They left 0 to 
 **Asking for the filter at once gained nothing, so no hint was built.** The opens themselves take most of the first second, with half of the machine idle. In the second run 816 of their 1,200 flushes had ended in it, with 937 PUTs.
 So most probably upload a file before their bundle, which is two writes in a row. The backlog must then be made up on full cores.
 
-A task now prefetches nothing beside its first batch, which was not timed at this size. The next step is to let an open's flush be a piece whatever its size, so that it takes one write.
+A task now prefetches nothing beside its first batch, which was not timed at this size.

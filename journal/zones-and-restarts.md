@@ -76,6 +76,27 @@ and we suspect them of the 0.055. We found nothing of the store's to remove. It 
 
 **That a restart downloads only what was written meanwhile** rests on the one run above and on the planner's model. The three runs at scale 0.1 recorded only their pauses.
 
+## On bundles
+
+This is the terabyte's scenario at a thousandth: 12 nodes in three zones, each with a link of 4 MB/s and about 130 MB on its disk, and 84 tasks with 2,000 payments a second. All shared four cores with a build.
+A zone was killed, and came back 45 s later. Then all nodes were restarted twice, each group once the last was `/ready`. There were two whole runs, before the fix below. No read was wrong.
+
+| event | took | MB downloaded | GETs for reads | longest read |
+| --- | --- | --- | --- | --- |
+| The zone is killed; first run. | 15 s, until the fills had ended | 284 | 0 | 3.8 s, by tasks that moved and waited out the lease |
+| It comes back with its disks. | 19 and 15 s, until `/ready` | 138 and 189 | 0 and **18** | 9 and **737** ms |
+| Restart, a zone at a time | 12 to 18 s for each zone | 34 and 13 | 0 in the first | 16 ms in the first |
+| Restart, three at a time from three zones | 17 to 35 s for each three | 2 and 11 | 0 in the first | **586** ms in the first |
+
+**So take a zone at a time.** Its nodes share no slot, and each drains in 2 to 8 s. Nodes of different zones take turns, and drained in about 4, 11 and 17 s. Neither way copied a replica.
+
+**The bold figures were one bug.** A new primary reported only the tasks that it had claimed, and a slot without tasks counts as warm on any node. So a slot that was moved again within those seconds went to a node that had none of it: ten of 84 in the second run.
+We first suspected a late probe, a client that took itself for cut off, and a slot that passed for unused. Decoding every version of the placement showed each slot going back to its node, and on again three versions later.
+A task whose claim is under way is now reported, with no warm follower. One whose claim has failed is not, so that no move waits for it. A test with two drains in a row failed before.
+
+**Those second moves were needless.** By our reading, every node of a new cluster is a *newcomer* for two minutes, and for as long after as anything moves to it, so it is given load without waiting for the payback.
+The slots that had failed over also looked three times as heavy as their like, since their load was still that of the preload. We left both: they need a fault within minutes of a cluster's start.
+
 ## Why `failover` pauses
 
 At scale 0.04 the kill cost no GET. The pause of 0.55 s came at the freeze, with 23 reads from storage. Two replicas want 1,800 to 2,000 MB there, and the three nodes that are left
