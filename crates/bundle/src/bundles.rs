@@ -234,6 +234,11 @@ impl Bundles {
         self.writer().into_iter().for_each(|writer| writer.hurry());
     }
 
+    /// The same, and it ends a pause that has begun, since a task stands still.
+    pub fn hurry_at_once(&self) {
+        self.writer().into_iter().for_each(|writer| writer.hurry_at_once());
+    }
+
     /// Call it before a file of a claimed partition is uploaded as an object of its own. See [`Entry::has_objects`].
     pub async fn allow_objects(&self, partition: &PartitionId) -> Result<(), Error> {
         let writer = self.writer()?;

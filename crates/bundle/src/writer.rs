@@ -44,7 +44,7 @@ pub(crate) struct Writer {
     hurried_until: Mutex<Option<Instant>>,
     /// The next bundle may be due sooner.
     pub wanted: Notify,
-    /// A task has begun to wait for the next bundle.
+    /// The pause before the next bundle is to end.
     hurried: Notify,
     /// There may be a slot to load.
     assigned: Notify,
@@ -145,6 +145,10 @@ impl Writer {
     pub fn hurry(&self) {
         let until = self.env.now() + HURRIED_INTERVAL.1;
         self.hurried_until.lock().iter_mut().for_each(|it| *it = until);
+    }
+
+    pub fn hurry_at_once(&self) {
+        self.hurry();
         self.hurried.notify_waiters();
     }
 
@@ -214,7 +218,6 @@ impl Writer {
                         None => Duration::ZERO,
                     };
                     let wait = pace.wait_for(env.now(), cost, COMMIT_INTERVAL * COMMIT_BURST);
-                    // A task that begins to wait meanwhile cuts the usual pause short.
                     if cost < COMMIT_INTERVAL || wait <= GATHERING {
                         env.sleep(wait.max(GATHERING)).await;
                     } else if env.timeout(wait, hurried).await.is_ok() {

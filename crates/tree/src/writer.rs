@@ -170,6 +170,11 @@ impl Writer {
         self.manifest.io.resources.bundles.hurry();
     }
 
+    /// The same for an open, whose task stands still. It does not wait out a pause between bundles that has begun.
+    pub fn hurry_at_once(&self) {
+        self.manifest.io.resources.bundles.hurry_at_once();
+    }
+
     /// Queues the files that no manifest names, or ever will, for deletion after the grace period.
     pub async fn scan_for_orphans(&self) -> Result<(), Error> {
         let has_no_manifest = self.manifest.version().number == 0;
