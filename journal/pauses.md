@@ -57,6 +57,8 @@ From the second second on the cores are full, and the backlog is gone after abou
 | and a bundle waits for the opens that are uploading | 0.59; 0.95 | 0.57; 0.62 | No: another mechanism, which gains only where flushes are rare. |
 | in place of that, a bundle's PUTs go beside the last one's look for the seal | 0.49; 0.86 | 0.51; 0.71 | No: it changes the protocol that was modelled. |
 
+Only an open ends a pause that has begun. When refused segments did so too, a node without a disk flushed faster than its GETs could merge, which a test caught.
+
 **Our wrong guess** was that an open's file should be a piece whatever its size. The file takes 0.1 s, mostly beside the bundle before, and a node's 300 files would make a bundle of about 100 MB.
 
 **Why 1 s is out of reach here.** With rule 1 and this storage, the slowest opens take 0.9 s on idle cores. A task's first commit then follows two reads of its backlog, and those of 600 tasks fill this machine for 0.8 s.
