@@ -35,7 +35,7 @@ Each cell has the median and the 99th percentile, in ms. The second move found t
 | **the move** | **1,875; 2,835** | 1,793; 2,878 and 1,697; 2,466 |
 
 **So those two changes shortened the usual open, and not the slowest,** which are those behind a running flush. Such an open began its upload only after that flush's bundle, and so missed the next one too.
-It is now pipelined behind the flush, as a large flush is. That came after this run. In a test with uploads of 1 s, the open takes 1 s and not 1.9.
+It is now pipelined behind the flush, as a large flush is. That came after this run. In a test with uploads of 1 s, the open takes under 1.2 s, where two uploads in a row would take 1.9.
 
 | the first move, by second | before | 1 | 2 | 3 | 4 |
 | --- | --- | --- | --- | --- | --- |
