@@ -161,7 +161,7 @@ Its oracle calls a bundle *decided* once both copies have landed while there was
 | A sound piece was called missing. | A bundle is confirmed a moment before its trees hear of it. A scan in between missed a piece that had just been merged. | A piece that the primary has open is never missing. |
 | A bundle was never deleted. | A former primary's idle replica kept its handles. This was reasoned, and the seeds passed afterwards. It is probably also why seed 19000000000003 failed once in CI, which could not be replayed. | A slot that leaves takes its pins along. |
 | A sealed member stayed in the placement. | Nodes that start together each try to found the cluster, and the losers seal the winner's members. | An idle member looks for its seal once a minute. |
-| **A cluster went on from an old copy of its placement and leases,** after a later one had been founded and had stopped. Seed 135 gave out a lower term. | One of its nodes had been frozen all the while, so nobody founded a cluster, and nobody had seen the later placement. The model assumes that an old copy is noticed. | A node whose lease has lapsed looks for its seal before it plans or takes the lease up again. One that has a new name looks for that of the senior member. If there is one, it founds a cluster. A planner that freezes between that look and its swap could still get past. |
+| **A cluster went on from an old copy of its placement and leases,** after a later one had been founded and had stopped. Seed 135 gave out a lower term. | One of its nodes had been frozen all the while, so nobody founded a cluster, and nobody had seen the later placement. The model assumes that an old copy is noticed. | A node whose lease has lapsed looks for its seal before it plans or takes the lease up again. One that has a new name looks for that of its last, or else of the senior member. If there is one, it founds a cluster. Our first fix looked only for the senior's, and missed a node that its own cluster had removed. **Two cases can still get past, by reading:** a planner that freezes between that look and its swap, and a node that was never removed, since all others stopped within a lease of its freeze and just after a move. The model has none of this. |
 | A seed did not repeat. | Several futures of one task waited on a `watch`. | `Notify`. |
 
 **One bug came from writing a mutant.** `TermAboveBirths` holds in the model because a member is born at its first term. A real founder's members draw their names before the gap, so two rebuilds in a row gave out the same term.

@@ -95,6 +95,8 @@ pub(crate) struct ClusterState {
     pub left: bool,
     /// The placement in storage was corrupt or missing when it was last read.
     pub is_lost: bool,
+    /// The last of its ids that a placement has had.
+    pub last_admitted: Option<MemberId>,
 }
 
 impl ClusterState {
@@ -120,7 +122,7 @@ impl Shared {
         let joining_since = state.joining_since.unwrap_or_else(|| self.env.now());
         state.joining_since = member.is_none().then_some(joining_since);
         if member.is_some() {
-            state.longest_lease = Duration::ZERO;
+            (state.longest_lease, state.last_admitted) = (Duration::ZERO, state.id);
             state.cluster = Some(state.placement.cluster);
             self.cluster.0.store(state.placement.cluster, Relaxed);
         }

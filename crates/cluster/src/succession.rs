@@ -123,13 +123,18 @@ impl Shared {
         retry_until_available(&self.env, self.config.lease, look).await
     }
 
-    /// Whether a later cluster may have been founded while the node had no lease, so that `placement`, its own, is an old
-    /// copy. That founder has sealed all its members.
+    /// Whether `placement`, its own, may be an old copy: a later one may have come and gone while the node had no lease.
+    /// That has sealed the member that the node was then, or all members if it founded a cluster.
     pub async fn may_be_overtaken(&self, me: MemberId, placement: &Placement) -> bool {
-        let witness = match placement.index_of(me) {
-            Some(_) if self.state.read().lease_ends.is_ahead(&self.env) => None,
-            Some(_) => Some(me),
-            None => placement.members.first().map(|member| member.id),
+        let (has_lease, last_admitted) = {
+            let state = self.state.read();
+            (state.lease_ends.is_ahead(&self.env), state.last_admitted)
+        };
+        let is_listed = |&id: &MemberId| placement.index_of(id).is_some();
+        let senior = placement.members.first().map(|member| member.id);
+        let witness = match is_listed(&me) {
+            true => Some(me).filter(|_| !has_lease),
+            false => last_admitted.filter(is_listed).or(senior),
         };
         OptionFuture::from(witness.map(|id| self.is_sealed(id))).await == Some(true)
     }

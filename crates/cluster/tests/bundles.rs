@@ -166,6 +166,49 @@ async fn a_founder_takes_no_earlier_bundle_for_a_head_that_has_lost_both_copies(
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_node_that_wakes_on_an_old_copy_of_the_placement_and_leases_loses_no_later_commit() {
+    for (is_senior, pause_s) in [(true, 0), (true, 3), (false, 0), (false, 3)] {
+        let (world, minute) = (World::new(), Duration::from_secs(60));
+        let link =
+            Link { env: world.env.clone(), store: world.store.clone(), faults: Mutex::default() };
+        let link = Arc::new(link);
+        let storage = Storage::new(world.env.clone(), link.clone());
+        let bundles = Bundles::new(world.env.clone(), &storage);
+        let config = Config { slots: 16, ..Config::new("sleeper:7070".into()) };
+        let senior = (!is_senior).then(|| world.start_at("other:7070".into(), 16));
+        world.env.sleep(minute / 4).await;
+        let _sleeper =
+            Member::join(world.env.clone(), storage, config, Arc::new(Idle), bundles.clone());
+        world.env.sleep(minute / 4).await;
+        let other = senior.unwrap_or_else(|| world.start_at("other:7070".into(), 16));
+        world.env.sleep(minute).await;
+
+        let mut copy = world.store.lock().objects.clone();
+        copy.retain(|path, _| path.starts_with("cluster/"));
+        // With a pause, the copy of its lease is not the last that it wrote, and it takes a new name.
+        world.env.sleep(Duration::from_secs(pause_s)).await;
+        link.faults.lock().cut = true;
+        world.env.sleep(minute).await;
+        let all =
+            Vec::from_iter((0..16).map(|task| PartitionId::new("job", "store", task).unwrap()));
+        for partition in &all {
+            other.1.plant(partition, "later".into()).await.unwrap();
+        }
+        other.1.stop();
+        drop(other);
+
+        world.remove(|path| path.starts_with("cluster/"));
+        world.store.lock().objects.extend(copy);
+        link.faults.lock().cut = false;
+        world.env.sleep(3 * minute).await;
+        for partition in &all {
+            let (_, entry) = bundles.claim(partition).await.unwrap();
+            assert_eq!(entry.map(|it| it.manifest.clone()), Some("later".into()), "{partition}");
+        }
+    }
+}
+
 /// Two nodes share sixteen slots, and die. Gives the partitions and the head of each, the last to write first.
 async fn run_two_writers(world: &World, pause_s: u64) -> Vec<(Vec<PartitionId>, BundleId)> {
     let nodes = ["one:7070", "two:7070"].map(|address| world.start_at(address.into(), 16));
