@@ -114,6 +114,15 @@ async fn the_partitions_of_a_bundle_that_is_given_up_are_rebuilt_once_their_sett
     let both = async { tokio::join!(node.restart(), repair).0.unwrap() };
     tokio::time::timeout(TIMEOUT, both).await.unwrap();
     assert!(world.on_bucket(&give_up).await.1.contains("nothing was changed"));
+    // The node has run since before the bundle was given up, and finds that out at its next try.
+    let noticed = async {
+        let mut stores = Command::new(BINARY);
+        stores.args(["stores", "--nodes", &node.address().to_string()]);
+        while String::from_utf8(stores.output().await.unwrap().stderr).unwrap().contains(&head) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, noticed).await.unwrap();
     world.expect("verify job", false, "manifests/job/cards/0").await;
     world.expect("rebuild job/cards/0", false, "settings").await;
     world.expect("rebuild job/cards/0 --retention 60s --prefix-bytes 0", true, "is rebuilt").await;
