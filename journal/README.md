@@ -180,7 +180,7 @@ either what was chosen or a target that was missed.
 | [headroom](headroom.md) | Why did a steady, idle cluster still move tasks? | It corrected the hash's placement after two minutes. Now only a node that is short of headroom is relieved. |
 | [orphans](orphans.md) | Who deletes a dropped store's files if its node restarts first? | The next primaries of that node's slots look for them, once. |
 | [failover](failover.md) | What does it take for no task to notice a move or a death? | A standby, and eight fixes to the seconds that follow. |
-| [readers-in-a-failover](readers-in-a-failover.md) | Must external readers wait out a dead primary's lease? | Not if their offset is durable: the standby answers, after one GET that rules out a drop. |
+| [readers-in-a-failover](readers-in-a-failover.md) | Must external readers wait out a dead primary's lease? | Not if their offset is durable: the standby answers, after storage has ruled out a drop. |
 | [failure-detector](failure-detector.md) | When does a read go to the standby? | When one detector for each client finds the primary silent. No read has a timer of its own. |
 | [java-slow-nodes](java-slow-nodes.md) | What does a Streams task do about a slow or unreachable primary? | What a Rust task does: it reads from the standby, and relays its writes through that. |
 | [no-read-twice](no-read-twice.md) | Why did overloaded nodes get nearly twice the lookups? | Dropped reads were repeated, and a queue looked like silence or a slow node. They now get each once. |
@@ -206,6 +206,7 @@ either what was chosen or a target that was missed.
 | [claim-turns](claim-turns.md) | Why did a node open only 308 of 10,240 partitions? | All claims began at once, and timed out half done. They now take turns. |
 | [storage-limiter](storage-limiter.md) | What keeps leases alive on a bucket that throttles? | Other requests follow the rate of its answers. That replaces the circuit breaker. |
 | [noisy-job](noisy-job.md) | How do jobs share a node? | One fair queue before threads, disk reads and the memory of lookups. The target is not met yet. |
+| [keeping-up](keeping-up.md) | Where do overload, floods, a hot task and external readers stand? | All still miss. Flushes now give way in an overload, and light tasks stay light for longer. It says what each limiter earns. |
 | [scheduler](scheduler.md) | How should a node order its work? | Light reads at once, and the others by task. Running reads share one pool. Due compactions rank with flushes. Most other limiters stay. |
 | [looking-at-state](looking-at-state.md) | How does `get` find a Kafka Streams key? | It asks every partition, and stops where it cannot know the serde. |
 | [audit-log](audit-log.md) | Where does the audit log go, and what bounds it? | To the node's log. Refusals have a budget for each caller, and acts have none. |

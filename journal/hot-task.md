@@ -1,5 +1,7 @@
 # One task that is behind
 
+**Later** [keeping-up](keeping-up.md) has the current figures, and what has changed since.
+
 **Decision.** A client splits a large batch or prefetch into requests that are under way at once. A node runs each on its least busy thread, and keeps 192 reads at its disk.
 A task that still waits for most of its time gives some requests to its standby. [The clients' page](../crates/client/README.md#large-reads) has the rules.
 

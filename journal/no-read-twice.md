@@ -1,5 +1,7 @@
 # No read is done twice
 
+**Later** [keeping-up](keeping-up.md) has the current figures, and what has changed since.
+
 **Decision.** A read that waits is hedged only if its node is silent, if it fails, or if it is far later than the task's other reads. A node that holds a stream back says so.
 A read that its caller drops goes on as a prefetch, and a request that nobody needs is cancelled on its node. [The clients' page](../crates/client/README.md#when-a-read-is-sent-twice) has the rules.
 

@@ -1,5 +1,7 @@
 # How do jobs share a node?
 
+**Later** [keeping-up](keeping-up.md) has the current figures, and what has changed since.
+
 **The problem.** A connection kept its thread for as long as its socket had requests, and the disk served reads as they came. Beside a flood of gets or scans from a disk,
 another job kept 29% and 61% of its reads if the flood had one connection, and 0.1% if it had 64. No metric named the flood's job.
 

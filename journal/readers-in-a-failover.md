@@ -1,5 +1,7 @@
 # External readers in a failover
 
+**Later** [keeping-up](keeping-up.md) has the current figures, and what has changed since.
+
 **Decision.** While a primary is silent, its standby answers the external readers that name an offset which it has. It first reads the manifest in storage, to rule out a drop or a restore.
 
 ## The problem

@@ -1,5 +1,7 @@
 # One scheduler, by task
 
+**Later** [keeping-up](keeping-up.md) has the current figures, and what has changed since.
+
 **Decision.** Nodes read their sockets at all times. A small read of a task that is within its share runs at once. Any other waits in one queue, by job and then by task, and runs on threads of its own.
 One pure function, `limits/order`, ranks the waiters there, at the disk and for the memory of lookups. No thread has a low priority: work that can wait offers its core to others, until it falls due.
 
