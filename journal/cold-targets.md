@@ -7,7 +7,24 @@ The one attempt was ended after 400 s on a host that withheld much of its CPU, b
 
 ## The targets
 
-`cold-cache --scale 0.06 --seed 6121`, shortened to 105 s with the whole freeze, ran twice on five shared cores. The longest waits were 1.5 s, and 8 s beside a compiler. The second run checked all 13 million rows.
+Each column is one run at `--scale 0.06 --seed 6121` on five shared cores, built with `opt-level = 2` and a trace. It is shortened to 105 s: the kill comes at 25 s, and the freeze lasts from 50 to 80.
+The time after a fault is the longest wait of any read in the next 4 s. The run with room had no final check, and shared its cores with the other's. No read was wrong.
+
+| | target | `cold-cache-with-room` | `cold-cache` | what stands in the way |
+| --- | --- | --- | --- | --- |
+| served after the kill, s | 0.6, with room | 0.29 | 0.45 | |
+| served after the freeze | 1, with room | **1.34** | 1.63 | The probe takes 0.3 s. A survivor then fetches about 40 images with 72 GETs a second, of which half may go at once. It was not split further. |
+| on time from the start after | 10 | under 1 | under 1 | The longest waits were 0.39 and 0.56 s. |
+| the longest wait | 3 | 1.34 | **5.1** | It was 1.63 with two nodes. The 5.1 came after the frozen node's return: 1.5 MB of protected rows left singly, and their misses then used up the GETs. Why no image left in their place was not traced. |
+| every row checked | | | 13 million, in 173 s | |
+| read p99 under 10 ms again after | 6 | **never** | **never** | The strays, as below. It was under 10 ms in 0 and 7 of the 105 seconds, and a bare echo's was 5 and 3 ms. |
+| the most GETs in a second | 300 at this scale | 257 | **346** | Four nodes' budgets are 288, and leases and bundles come on top. The second was not traced. |
+| two survivors' background GETs a second | under 72 | 40 to 45 | **68 to 89** | Rows leave no room for young runs, and turns count here too. |
+| nodes with disks, all wiped: steady after | 10 | | | **Not attempted.** They [keep no image](images.md#nodes-with-disks). |
+
+Two earlier runs of `cold-cache`, with a build that always hurried its bundles, had longest waits of 1.5 s, and of 8 s beside a compiler. At 0.5 the last figure is still 11 s, from before these changes.
+
+In four of five runs with several nodes the preload's last task ended 15 to 55 s after nine in ten had. One node alone never showed that. It was not traced, nor looked for in an earlier build.
 
 ## The stall
 
@@ -33,8 +50,8 @@ And a node that refuses a segment for memory hurries its bundles.
 
 | limit | the measurement |
 | --- | --- |
-| **Two survivors have no memory to spare.** | At 0.06 a survivor's trees get 41 MB. Its rows need 23 and its filters 12, and unflushed segments get 5. So images take turns, 5 to 17 a second on each node, and the tasks wait for them. |
-| **A node takes in its room for segments once in each flush's time.** | A flush takes 0.6 to 0.9 s, of which 0.45 to 0.6 are its bundle. So the two applied 8 to 11 MB a second of 14, and the tails grew by 130 to 290 MB in the freeze. They shrank after it. |
+| **Two survivors have no memory to spare.** | At 0.06 a survivor's trees get 41 MB. Its rows need 23 and its filters 12, and unflushed segments get 5. So images take turns, 4 to 12 a second on each node, and the tasks wait for them. |
+| **A node takes in its room for segments once in each flush's time.** | A flush takes 0.6 to 0.9 s, of which 0.45 to 0.6 are its bundle. So the two applied 7 to 11 MB a second of 14, and the tails grew by 140 to 300 MB in the freeze. They shrank after it. |
 | **The rest of the heap has no large part.** | A sampled profile of 179 MB had 86 in pages of rows, 33 in segments and 11 in filters. The largest of the rest were 5 of HTTP buffers, 5 of cached blocks and 4 of new files. jemalloc's slack was 11 more, and the program 31. |
 | **Read p99 is the strays'.** | With four nodes at 0.06, lookups wait for a GET each second: 9 ranges and 8 profiles, where the scenario has 6.8 strays, and 2 to 3 ids that pass a filter in vain. Each stalls its task for about 70 ms, and the 1% is [about used up by that](images.md#why-read-p99-does-not-settle). |
 | **The full scale needs more than 32 cores.** | Half of it took 21 to 24. At full scale no core was idle from the first second. |
@@ -46,7 +63,7 @@ It would also need a mode without syncs, and the run would still lack cores.
 
 ## Pieces
 
-The limit of 32 KiB on a node without a disk is gone. At 0.06 the nodes make 72 PUTs a second, against 135 with it. Two runs had no trace of the swings of the budget for which it was made.
+The limit of 32 KiB on a node without a disk is gone. At 0.06 the nodes make 63 to 78 PUTs a second, against 135 with it. Four runs had no trace of the swings of the budget for which it was made.
 
 ## What stays, and what went
 
