@@ -4,7 +4,7 @@ A tester who wrote none of the product read the changes since 399d28e0 as they l
 [promises](promises.md) has the list, whose lines this check did not renew, and [an earlier check](check-of-format-4.md) the method.
 All ran on debug builds, on five to thirteen cores of a machine whose load was 50 to 360. So the loads are light, and no time here is a figure of speed.
 
-**The result.** It reproduced one loss on the frozen code, c0b5f39c. Its fix came at the very end, and has had no recorded run. No other run broke a promise.
+**The result.** It reproduced one loss on the frozen code, c0b5f39c. Three recorded runs on its fix, before that had landed, found no violation. No other run broke a promise.
 105 of the 110 scripts pass, and five were not run. 57 of the 104 mutants were run, with all those of bundles and images, and none survived.
 
 ## The loss
@@ -16,14 +16,14 @@ The placement and the leases are replaced by their copies from before, and the f
 `nor_does_one_that_has_missed_only_a_move` shows it. So did real nodes with a lease of 8 s: a task whose log was trimmed found its store empty, and stopped with `Corrupt` for good.
 
 Our guess at a fix was to read the bundles' terms after a lapse. **That was wrong,** since the node need not have lost its lease. A draft of it passed the same recorded run all the same, so one such run says little.
-The later fix has every new planner read the terms. By reading, it has no hole but the one that its author names, a planner that freezes between that check and its swap.
+The later fix has every new planner read the terms. On real nodes it reset the placement after each of three such faults. By reading, it has no hole but the one that its author names, a planner that freezes between that check and its swap.
 It has a cost, also by reading: a new planner removes no dead node while any member's head cannot be fetched. With more than two buckets, the outage of any one then holds a takeover up.
 
 A second suspicion was wrong too. An old placement beside *current* leases, with a later member's head corrupt in both copies, might pass the rule `KnownLoss`. The leases give that placement away, and no cluster is founded.
 
 ## Recorded runs
 
-Real nodes stood behind proxies, and were killed, paused, drained and cut off, as were the owners, storage and the log. Each run had 40 to 70 s of faults. The counts leave out the family's program and the Java client.
+Real nodes stood behind proxies, and were killed, paused, drained and cut off, as were the owners, storage and the log. Each run had 40 to 100 s of faults. The counts leave out the family's program and the Java client.
 A *merge* is main with the last branches, just before they landed. It had [another fix](alternatives/reset-by-terms.patch) for the old copy.
 
 | run | build | nodes | tasks | checks of commits | owners' reads | external reads | violations |
@@ -46,6 +46,9 @@ A *merge* is main with the last branches, just before they landed. It had [anoth
 | the same | the draft | 3 | 12 | 4,433 | 150,329 | 2,905 | none |
 | old and lost placements, and an outage of storage | the draft | 5 | 16 | 2,490 | 166,311 | 1,644 | none |
 | three zones, and families | the draft | 9 | 36 | 7,089 | 276,697 | 3,162 | none |
+| **After the last fix:** an old `cluster/` under a node that has missed only a move, three times | the fix | 3 | 12 | 5,457 | 203,625 | 5,635 | none |
+| two buckets, deaths of one node and of all, and old placements | the fix | 5 | 16 | 3,497 | 147,833 | 3,219 | none |
+| three zones, and families | the fix | 9 | 36 | 3,546 | 133,370 | 3,263 | none |
 
 The recorder caught each of 15 faults that were planted in a record. A run with 560 tasks was given up before its faults: it had more partitions than the manual allows four nodes of 128 MiB, and `status` said so.
 
@@ -106,11 +109,12 @@ All were judged by reading.
 | b5cd435b: `a_run_that_ranges_keep_missing…` is deleted | accepted, at a price | Its mechanism is gone. No test now bounds the GETs of that kind of range. |
 | faf7f6a7: `the_partitions_of_a_bundle_that_is_given_up…` | accepted | A node now runs while the bundle is given up, and so notices later. The test waits for that state within its old limit, and keeps all assertions. The manual says "within seconds". |
 | 12716867: the fake clock of `turns` | accepted | The old cases have no preemption, and the same assertions. |
+| The simulation waits for a stopped copy's pieces, after seed 6000000000018 | **eased,** and accepted | A primary keeps a stopped copy for five minutes, and so its pieces' bundle. But in every seed with backups, any bundle now gets up to 330 s more to go, as files did already. One that stays still fails. It would be as strict if it waited only after a copy has stopped. |
 | Not listed: `SyncPrefetchTest`, `RowKeysTest`, and the command's `backups`, `dev` and `manual` | accepted, stricter | They only gain cases or assertions. |
 
 ## Not checked
 
-- **The last fix of the product,** but by reading.
+- The scripts and the mutants on the last fix. That forced a change of `seal-first`, which was compiled, and not run again.
 - Heavy load, floods, and any promise of speed, fairness or memory under pressure. The scheduler's changes in `rpc` and `limits` were not read. No run had more than nine nodes.
 - The changes to prefetch, to batched opens and to the split were read, and the first two ran in the scripts. None had a new comparison with RocksDB, and no split was run.
 - A running job during the migration from formats 1 and 2. The State Processor API, and Flink 1.20.
