@@ -14,6 +14,8 @@ This section is current. Those after [its two accounts](#the-waits-of-one-move) 
 | `failover --scale 0.75`: no pause of 100 ms | **193 ms,** before the mend; 82 in the seconds without a GET | [The read that needed a GET](#the-read-that-needed-a-get) is mended. One whose primary is dead or frozen still waits for a GET if the standby's disk is full. |
 | A steady cluster moves nothing. | [No claim in 200 s of the full peak](where-the-time-goes.md#the-full-peak-1) | Nothing. [A cluster's first two minutes](zones-and-restarts.md#on-bundles) are not steady. |
 
+[The final build](where-the-time-goes.md#faults) ran once more on 32 cores. The longest pause of `failover` was 75 ms, though reads waited for 13 GETs. Move p99 was 4.3 s, while the host took up to 15% of the CPU.
+
 ## The waits of one move
 
 We logged each wait of each task, in one full-size run on 32 quiet cores, built from an outdated profile without BOLT. All 600 tasks moved four times, 16 s apart, each time with other settings. No worker froze.

@@ -111,5 +111,9 @@ We take the wave to be the families' first compactions of everything. Their stag
 | both ways: 0.28 to 0.73 | 0.73 | 767 |
 | 0.44 to 0.8 | 0.78 | 778 |
 
+**The stagger now goes both ways.** In [two full runs](where-the-time-goes.md#the-final-figures), compactions wrote 335 and 289 MB a second in seconds 32 to 41, where it had been 386, and 309 and 344 in the ten before, for 373. Bytes written fell by 3 to 4%.
+**That did not meet the target.** The worst 5 s were 139 and 10.6 ms. The first run's came in those same seconds, with compactions near their mean and the host taking 1 to 4%. So the wave is not all that makes that time slow, and we do not know the rest.
+Single bursts remain too: one tree near its cap raises the pace of its whole node, to 994 and 1,763 MB a second in all.
+
 **Two experiments were lost.** Seven variants at a scale of 0.04 wrote their reports to one file. And a full `peak` whose compactions asked for at most 16 times their tree's flushes, in place of 64, fell 40 s behind with half of the machine idle.
 An earlier run had been killed on that machine, and had probably left its files in tmpfs. So that says nothing of the bound, which stays at 64.

@@ -136,3 +136,53 @@ The script that printed the phases' half, 90% and last had a bug, so those were 
 A bare echo then had a p99 of 8 to 11 ms by itself. Trees still touch the cap of 12 runs, but in those seconds no task waited for a full tail.
 
 **A steady cluster moved nothing:** the nodes made no claim in those 200 s. Nothing was changed for that here.
+
+## The final figures
+
+This was another such machine. The build is `b0ea3478` with nine commits that landed later: the family's stagger, three on opens and a standby's reads, and the first five of the six on overload.
+It was made by `scripts/build-optimized` with its three trainings at once, and has BOLT. The release was made likewise by its own script, which has none. No answer was wrong and no update lost in any run that ended.
+[The manual](../docs/performance.md) has the runs on a disk, with the seeds 40853, 17291 and 86243. **They give 1.07, 1.22 and 0.94 times the release,** and 0.88, 1.22 and 0.94 without the family.
+The nodes took 0.75, 0.72 and 0.81 cores against 0.84, 0.93 and 0.79, and the workers 0.44, 0.44 and 0.46 against 0.42, 0.48 and 0.41.
+
+### The full peak, for five minutes
+
+The first column is `399d28e0` without BOLT, on another machine. There was no time for a third run of the final build.
+
+| seed | 50311 | 73019 | 26557 | the limit |
+| --- | --- | --- | --- | --- |
+| payments a core-second | 22,281 | 22,361 | 22,753 | 79,000 |
+| µs a payment: nodes; workers | 22.5; 22.4 | 22.7; 22.0 | 22.0; 21.9 | 6.8; 5.8 |
+| disk reads; bytes written, a payment | 0.79; 888 | 0.80; 863 | 0.80; 852 | 0.37; 238 |
+| read p50; p99; p99.9, ms | 2.9; 8.8; 19 | 2.9; **11.0; 53** | 2.8; 7.5; 13 | 2.3; 7.1 to 8.0 |
+| read p99 in the worst 5 s; that of a bare echo | **44**; 10.1 | **139**; 15.8 | **10.6**; 4.8 | |
+| seconds with a p99 over 10 ms, of 299 | 38 | 63 | 20 | |
+| the host's share of the CPU in its worst 5 s, % | 4.0 | 3.6 | 3.4 | |
+| the machine, %: computing; kernel; interrupts; idle | 57; 24; 6; 12 | 56; 25; 6; 13 | 54; 25; 7; 14 | |
+| late reads waited for, %: transit; their worker; the node | 62; 35; 2 | 62; 36; 2 | 65; 33; 2 | |
+| the slowest task's lag, s | 0.22 | 0.49 | 0.10 | |
+
+| phase, in seconds | seed | half | 90% | last | the limit | the machine, %: computing; kernel; idle | why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| loading the state | 50311 | 63 | 73 | 75 | 67 | 40; 46; 9 | It had the mean state, and waited for its worker or for flushes. |
+| | 73019 | 63 | 75 | 77 | 69 | 42; 45; 8 | The same. |
+| | 26557 | 47 | 58 | 59 | 56 | 56; 35; 4 | The same, with 1.2 times the mean state. |
+| checking every row | 50311 | 14 | 25 | 29 | 13 | 34; 11; 53 | More work: 5.9 times the mean state. |
+| | 73019 | 13 | 22 | 26 | 13 | 41; 12; 45 | More work: 3.7 times. |
+| | 26557 | 12 | 22 | 26 | 12 | 35; 12; 51 | More work: 8 times. |
+
+**The job takes 3.5 times its least CPU, and the tail is a wait for cores.** In the better half of the second run's seconds, the workers had 11.2 cores, serving threads 7.3, the stand-ins and the checker 4.8,
+storage threads and the disk cache's writes 1.9, and compactions and flushes 1.6. Those seconds were 15% idle, with a p99 of 6.8 ms. The worst tenth were 5% idle, with 45 ms. [What takes the idle time](waves.md#the-worst-seconds-of-the-full-peak) is the host, and bursts of compactions.
+BOLT's gain hardly shows here, but the machines differ.
+
+### Faults
+
+One run each, with the seed 9421.
+
+| | |
+| --- | --- |
+| `failover --scale 0.75 --seconds 100` | The longest pause was 75 ms, in a second in which the host took 7% and 4 reads waited for a GET. The kill cost 58 ms. Read p99 was 7.7 ms, and **18** in the worst 5 s. **Reads still waited for 13 GETs.** The machine was 27% idle. |
+| `rebalance --seconds 45` | Move p99 was **4.3 s.** Half of the tasks were on time after 21 s and 90% after 25, and **the busiest never was:** reads were 15 s late at the end. All 116 stale segments were refused. |
+
+The host took up to 15% of the CPU during `rebalance`. Before the move, the machine was 2 to 3% idle and read p99 over 50 ms. That is the worst such run that we have, and **it does not tell the host from the changes to opens or to overload.**
+
+`hot-task` on a disk, and `cold-cache --scale 0.5`, were cut off by our time limits before they had reported.
