@@ -52,8 +52,12 @@ pub(crate) async fn check(world: &Arc<World>) {
     world.note(format_args!("readers stop"));
     world.operator.close();
     if world.plan.makes_backups {
-        let has_none =
-            || manifests::orphans(world).is_empty() && snapshots::any_orphan(world).is_none();
+        // The small files of a stopped copy are pieces, which keep their bundle.
+        let has_none = || {
+            manifests::orphans(world).is_empty()
+                && snapshots::any_orphan(world).is_none()
+                && bundles::any_garbage(world).is_none()
+        };
         world.until(STOPPED_COPY_KEPT, has_none).await;
     }
     expect(world, "an orphan stays", || manifests::orphans(world).pop()).await;
