@@ -245,7 +245,7 @@ either what was chosen or a target that was missed.
 | [promise-check](promise-check.md) | Do they hold after the review's fixes, in upgrades and on a slow link? | All 98 runs of the fifth check held, where earlier checks had found bugs. Known issues break some promises, and some were not checked. |
 | [check-of-format-4](check-of-format-4.md) | Do they hold with families, images and write-back, and are the changed tests as strict? | It lists each verdict and each run, and what was not checked. |
 | [check-of-the-migration](check-of-the-migration.md) | Do they hold on bundles, through the migration and in a split? | No recorded run broke one. Reading found a split that repeated input and a node that kept its tasks, both mended, and two double losses that cost more than before. |
-| [the-last-check-of-bundles](the-last-check-of-bundles.md) | Do they hold after the last changes, and do the earlier bugs' scripts and the mutants still tell? | An old copy of `cluster/` under a sleeping node undid commits. No other run broke one, 105 scripts pass, and no mutant that was run survived. |
+| [the-last-check-of-bundles](the-last-check-of-bundles.md) | Do they hold after the last changes, and do the earlier bugs' scripts and the mutants still tell? | An old copy of `cluster/` under a sleeping node undid commits, which is still open. No other run broke one, 105 scripts pass, and no mutant that was run survived. |
 | [simulation](simulation.md) | Do they hold in histories too rare for that, and can the checks fail? | It found stray files and false alarms, and no wrong answer. It catches each of nine broken rules. |
 | [fuzzing](fuzzing.md) | What did bad bytes find? | Panics and large allocations behind good checksums, and no wrong row. |
 | [regressions](regressions.md) | What keeps a past bug from coming back, when seeds go stale? | A directed test for each, and a patch that shows that it can fail. |

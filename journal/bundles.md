@@ -162,6 +162,8 @@ Its oracle calls a bundle *decided* once both copies have landed while there was
 | A bundle was never deleted. | A former primary's idle replica kept its handles. This was reasoned, and the seeds passed afterwards. It is probably also why seed 19000000000003 failed once in CI, which could not be replayed. | A slot that leaves takes its pins along. |
 | A sealed member stayed in the placement. | Nodes that start together each try to found the cluster, and the losers seal the winner's members. | An idle member looks for its seal once a minute. |
 | **A cluster went on from an old copy of its placement and leases,** after a later one had been founded and had stopped. Seed 135 gave out a lower term. | One of its nodes had been frozen all the while, so nobody founded a cluster, and nobody had seen the later placement. The model assumes that an old copy is noticed. | A node whose lease has lapsed looks for its seal before it plans or takes the lease up again. One that has a new name looks for that of its last, or else of the senior member. If there is one, it founds a cluster. Our first fix looked only for the senior's, and missed a node that its own cluster had removed. **Two cases can still get past, by reading:** a planner that freezes between that look and its swap, and a node that was never removed, since all others stopped within a lease of its freeze and just after a move. The model has none of this. |
+| **A node that has missed only a move goes on from such a copy. This is open, as the known issue O12.** | Nobody has sealed it. Our first guess was to read the bundles' terms after a lapse. The test still failed: the node had been cut off for less than its lease. | Not mended. [A patch](alternatives/terms-before-planning.patch) has every new planner read all heads first. It passes the test and three recorded runs, but fails four fault tests: a planner whose listings hang neither admits nor removes a node, a stuttering node keeps its tasks too long, and 1,000 nodes make too many listings. Next to try: let each successor check the terms of the heads that it reads anyway, and of the members that left with its source. |
+| Seed 6000000000018 said that a bundle stays. | The oracle's fault. A clone had stopped after one small file, and a primary keeps a stopped copy for five minutes. The oracle waited for that only if the copy had left an object. We first suspected a leaked handle. | It waits for a stopped copy's pieces too. In that seed the bundle then went at second 381. Any garbage bundle now has 330 s more in seeds with backups. |
 | A seed did not repeat. | Several futures of one task waited on a `watch`. | `Notify`. |
 
 **One bug came from writing a mutant.** `TermAboveBirths` holds in the model because a member is born at its first term. A real founder's members draw their names before the gap, so two rebuilds in a row gave out the same term.

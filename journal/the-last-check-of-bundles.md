@@ -4,7 +4,7 @@ A tester who wrote none of the product read the changes since 399d28e0 as they l
 [promises](promises.md) has the list, whose lines this check did not renew, and [an earlier check](check-of-format-4.md) the method.
 All ran on debug builds, on five to thirteen cores of a machine whose load was 50 to 360. So the loads are light, and no time here is a figure of speed.
 
-**The result.** It reproduced one loss on the frozen code, c0b5f39c. Three recorded runs on its fix, before that had landed, found no violation. No other run broke a promise.
+**The result.** It reproduced one loss on the frozen code, c0b5f39c. **That loss is still open, as the known issue O12.** Three recorded runs on a fix found no violation, but [that fix](alternatives/terms-before-planning.patch) then failed four fault tests, and did not land. So the product is that of c0b5f39c. No other run broke a promise.
 105 of the 110 scripts pass, and five were not run. 57 of the 104 mutants were run, with all those of bundles and images, and none survived.
 
 ## The loss
@@ -46,7 +46,7 @@ A *merge* is main with the last branches, just before they landed. It had [anoth
 | the same | the draft | 3 | 12 | 4,433 | 150,329 | 2,905 | none |
 | old and lost placements, and an outage of storage | the draft | 5 | 16 | 2,490 | 166,311 | 1,644 | none |
 | three zones, and families | the draft | 9 | 36 | 7,089 | 276,697 | 3,162 | none |
-| **After the last fix:** an old `cluster/` under a node that has missed only a move, three times | the fix | 3 | 12 | 5,457 | 203,625 | 5,635 | none |
+| **With the fix that did not land:** an old `cluster/` under a node that has missed only a move, three times | the fix | 3 | 12 | 5,457 | 203,625 | 5,635 | none |
 | two buckets, deaths of one node and of all, and old placements | the fix | 5 | 16 | 3,497 | 147,833 | 3,219 | none |
 | three zones, and families | the fix | 9 | 36 | 3,546 | 133,370 | 3,263 | none |
 
@@ -114,7 +114,6 @@ All were judged by reading.
 
 ## Not checked
 
-- The scripts and the mutants on the last fix. That forced a change of `seal-first`, which was compiled, and not run again.
 - Heavy load, floods, and any promise of speed, fairness or memory under pressure. The scheduler's changes in `rpc` and `limits` were not read. No run had more than nine nodes.
 - The changes to prefetch, to batched opens and to the split were read, and the first two ran in the scripts. None had a new comparison with RocksDB, and no split was run.
 - A running job during the migration from formats 1 and 2. The State Processor API, and Flink 1.20.

@@ -22,6 +22,7 @@ git -C ../tiering apply "$PWD/journal/alternatives/tiering.patch"
 | [prefetch-pieces](prefetch-pieces.patch) | `865de4f6` | Prefetches the pieces of Flink's large values. | [It gained nothing with little memory](../flink-family.md#what-stands-in-the-way). [Another form](../clients-against-rocksdb.md#what-was-changed-last) is in the product. |
 | [small-chunks](small-chunks.patch) | `15a816e0` | Stores Flink's trimmed lists in smaller chunks. | [It was written, and never run](../flink-family.md#what-stands-in-the-way). |
 | [reset-by-terms](reset-by-terms.patch) | `0375bb8c` | Resets an old copy of the placement once a member is found sealed already, and a bundle has a later term. | It passed its test, but adds a GET to every takeover. A look for seals after a lapse closes the same hole without. |
+| [terms-before-planning](terms-before-planning.patch) | `c616dc81` | A planner reads every head's terms before it goes on from a placement that it did not write. | It closes the known issue O12, but fails four fault tests, since a takeover then needs the planner's listings. |
 | [tiering](tiering.patch) | `fc74457` | Compacts runs of like size, in place of the binomial schedule. | [Narrowly](../compaction-policy.md#the-other-side-tiering-over-a-levelled-last-run): it rewrites more in small trees, and has more runs at its worst. |
 | [hot-blocks](hot-blocks.patch) | `42bc3a0` | Caches and saves hot blocks, in place of hot rows. | [The working set no longer fitted](../cold-cache.md) in three times the memory. |
 | [thread-per-connection](thread-per-connection.patch) | `47ed2eb` | Gives each connection a thread and an io_uring. | [No clear gain](../node-cpu.md#not-kept-at-first-a-thread-for-each-connection). With fewer threads the idea [later won](../serving-threads.md). |
