@@ -90,6 +90,24 @@ When an outage ends, one node's upload succeeds first. Another's is still backin
 Three real nodes under nine writing tasks met 12 outages of 12 to 25 s, half with refusals and half with hangs. Both builds ran at once. **Tasks moved after 8 of them before, and after none now.**
 The case that found it has only one writing task, and met 30 outages on the old build without a move: it needs a peer's rare flush at the right moment.
 
+## A verdict that came one waking late
+
+`a_node_that_runs_for_100_ms_of_every_2_6_s_loses_its_tasks_within_five_rounds` failed in CI on code on which it had passed twice: `seed 10, round 5: [4, 0, 6]`. That had two causes.
+
+**The node could learn of its trouble a round late.** At its second waking, its peers each have two probes waiting for it. If it asked them before it had answered those, their means lacked the two, and could be just under the limit.
+It asks only once in a waking. A verdict at the third waking then raced the next renewal, so it gave up at the fourth. If that PUT missed the waking too, the planner had to wait the lease out.
+
+| the time until the other nodes have all tasks | under 10 s | 10 to 12 s | over 12 s | seed 10: 13 s or more |
+| --- | --- | --- | --- | --- |
+| as it was, 500 seeds | 438 | 60 | 2 | 34 of 300 runs |
+| A wrong guess: probes that had waited replace newer replies. With a time in each message, 700 seeds | 605 | 92 | 3 | 14 of 100 |
+| **A peer's mean counts its probes that are under way,** 700 seeds | 687 | 13 | 0 | 0 of 100 |
+
+The longest is now 11.5 s. One pause gives no higher mean than before, since those probes counted a moment later anyway. `it_knows_at_its_second_waking_whichever_probes_it_answers_first` fails without the change.
+
+**A seed did not fix the run.** The tests' world paused a machine with tokio's `watch`, which wakes its receivers in an order that it draws for each thread. The order now comes from the seed.
+Two runs of the crate's tests, without those of a thousand nodes, left all 630 worlds with the same next random number. The table was measured before that, with the order still drawn anew.
+
 ## A hung disk with no file left
 
 We repeated the seven faults, and the node whose cache hung kept its tasks in both runs. They committed, but read from object storage, and `status` named no trouble. A hung disk takes no new file, so compactions

@@ -76,7 +76,7 @@ async fn a_node_that_waits_to_join_the_original_is_not_admitted_to_the_copy() {
         let copy = copy_of(&original);
         sync(&original, &copy, |_| true);
         let known = original.members();
-        original.nodes.iter().for_each(|node| _ = node.paused.send_replace(true));
+        original.nodes.iter().for_each(|node| node.paused.set(true));
         original.start(1);
         run(&mut original, &copy, 100).await;
         let joiner = original.members().remove(3);

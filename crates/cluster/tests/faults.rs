@@ -185,9 +185,9 @@ async fn slow_storage_revokes_nobody_even_after_an_outage_or_a_pause_of_all() {
                 world.set_faults(slow);
                 world.run(10 + seed as u32).await;
             }
-            world.nodes.iter().for_each(|node| _ = node.paused.send_replace(true));
+            world.nodes.iter().for_each(|node| node.paused.set(true));
             world.run(seconds).await;
-            world.nodes.iter().for_each(|node| _ = node.paused.send_replace(false));
+            world.nodes.iter().for_each(|node| node.paused.set(false));
             world.run(10 + seed as u32).await;
             assert_eq!(world.members(), members, "seed {seed}");
         }
@@ -221,9 +221,9 @@ async fn a_planner_that_wakes_from_a_pause_revokes_nobody_and_joins_anew() {
     let mut world = World::running(1, 3, 12).await;
     let members = world.members();
     let planner = world.nodes.iter().position(|node| node.member.status().planner).unwrap();
-    world.nodes[planner].paused.send_replace(true);
+    world.nodes[planner].paused.set(true);
     world.run(30).await;
-    world.nodes[planner].paused.send_replace(false);
+    world.nodes[planner].paused.set(false);
     world.run(30).await;
     for (node, (before, after)) in members.iter().zip(world.members()).enumerate() {
         assert_eq!(*before != after, node == planner);
@@ -235,21 +235,21 @@ async fn a_planner_that_wakes_from_a_pause_revokes_nobody_and_joins_anew() {
 #[tokio::test(start_paused = true)]
 async fn a_deleted_lease_that_late_writes_bring_back_does_not_run() {
     let mut world = World::running(1, 3, 12).await;
-    world.nodes[0].paused.send_replace(true);
+    world.nodes[0].paused.set(true);
     world.run(1).await;
     let path = format!("cluster/leases/{}", world.members()[0]);
     let lease = world.store.lock().objects[&path].clone();
     world.run(15).await;
     assert!(!world.store.lock().objects.contains_key(&path));
     // Only its lease is within the node's reach, so that it cannot learn the truth another way.
-    world.nodes[1..].iter().for_each(|node| _ = node.paused.send_replace(true));
+    world.nodes[1..].iter().for_each(|node| node.paused.set(true));
     let placement = world.store.lock().objects.remove("cluster/placement").unwrap();
     world.store.lock().objects.insert(path, lease);
-    world.nodes[0].paused.send_replace(false);
+    world.nodes[0].paused.set(false);
     world.run(3).await;
     assert_eq!(world.primaries()[0], 0);
     world.store.lock().objects.insert("cluster/placement".into(), placement);
-    world.nodes[1..].iter().for_each(|node| _ = node.paused.send_replace(false));
+    world.nodes[1..].iter().for_each(|node| node.paused.set(false));
     world.run(30).await;
     world.assert_settled();
 }
@@ -270,7 +270,7 @@ async fn a_lost_placement_is_reset_while_its_members_run_sleep_or_are_cut_off() 
             [true, path != "cluster/placement", false][seed as usize % 3]
         });
         world.nodes[1].link.faults.lock().cut = true;
-        world.nodes[2].paused.send_replace(true);
+        world.nodes[2].paused.set(true);
         world.nodes[3].link.faults.lock().placement_hidden = true;
         let env = world.env.clone();
         let reset = world.env.spawn(async move {
@@ -280,7 +280,7 @@ async fn a_lost_placement_is_reset_while_its_members_run_sleep_or_are_cut_off() 
         world.run(15).await;
         assert_eq!((reset.await, world.primaries()), (Ok(()), vec![12, 0, 0, 0, 12]));
         world.set_faults(Faults::default());
-        world.nodes[2].paused.send_replace(false);
+        world.nodes[2].paused.set(false);
         world.run(30).await;
         world.assert_settled();
     }
@@ -296,7 +296,7 @@ async fn nodes_that_start_on_an_older_placement_or_none_recover_once_no_member_r
         world.run(5 + seed as u32 % 5).await;
         let version = world.nodes[0].member.status().placement_version;
         world.nodes.drain(..2);
-        world.nodes[0].paused.send_replace(true);
+        world.nodes[0].paused.set(true);
         world.nodes[1].link.faults.lock().cut = true;
         match seed % 2 {
             0 => world.store.lock().objects.insert("cluster/placement".into(), saved),
@@ -307,7 +307,7 @@ async fn nodes_that_start_on_an_older_placement_or_none_recover_once_no_member_r
         assert_eq!(world.primaries()[2..].iter().sum::<usize>(), 12);
         assert!(world.nodes[2].member.status().placement_version > version);
         world.set_faults(Faults::default());
-        world.nodes[0].paused.send_replace(false);
+        world.nodes[0].paused.set(false);
         world.run(30).await;
         world.assert_settled();
     }
@@ -494,7 +494,7 @@ fn strike(world: &mut World) {
         2 | 3 if world.nodes.len() < 7 => world.start(1),
         4 => node.link.faults.lock().cut = true,
         5 => node.link.faults.lock().writes_fail = true,
-        6 => _ = node.paused.send_replace(true),
+        6 => node.paused.set(true),
         7 => _ = node.member.drain().now_or_never(),
         8 => world.set_faults(Faults { cut: true, ..flaky }),
         9 => {
@@ -507,7 +507,7 @@ fn strike(world: &mut World) {
 
 fn heal(world: &World, faults: Faults) {
     world.set_faults(faults);
-    world.nodes.iter().for_each(|node| _ = node.paused.send_replace(false));
+    world.nodes.iter().for_each(|node| node.paused.set(false));
 }
 
 #[tokio::test(start_paused = true)]

@@ -243,7 +243,7 @@ async fn a_node_in_trouble_takes_all_tasks_once_it_is_the_last() {
 
 async fn stutter(world: &mut World, node: usize, stopped_ticks: u32, running_ticks: u32) {
     for (is_paused, ticks) in [(true, stopped_ticks), (false, running_ticks)] {
-        world.nodes[node].paused.send_replace(is_paused);
+        world.nodes[node].paused.set(is_paused);
         for _ in 0..ticks {
             world.tick().await;
         }
@@ -261,6 +261,17 @@ async fn a_node_that_runs_for_100_ms_of_every_2_6_s_loses_its_tasks_within_five_
             let has_lost_them = (primaries[node], primaries.iter().sum()) == (0, 12);
             assert!(has_lost_them || round < 5, "seed {seed}, round {round}: {primaries:?}");
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_knows_at_its_second_waking_whichever_probes_it_answers_first() {
+    for seed in 0..36 {
+        let (mut world, node) = (World::running(seed, 3, 12).await, seed as usize % 3);
+        for _ in 0..2 {
+            stutter(&mut world, node, 250, 10).await;
+        }
+        assert_eq!(world.nodes[node].member.trouble(), Trouble::Unreachable, "seed {seed}");
     }
 }
 
@@ -539,7 +550,7 @@ fn strike(world: &mut World) {
         5 => link.faults.lock().reads_fail = true,
         6 => link.faults.lock().flaky_percent = amount / 100,
         7 => world.set_faults(Faults { listing_delay: ms(3 * amount), ..Faults::default() }),
-        8 => _ = world.nodes[node].paused.send_replace(true),
+        8 => world.nodes[node].paused.set(true),
         9 => {
             let address = world.nodes.remove(node).address;
             world.start_at(address);
@@ -551,7 +562,7 @@ fn strike(world: &mut World) {
 fn heal(world: &World) {
     world.set_faults(Faults::default());
     world.network.ailments.lock().clear();
-    world.nodes.iter().for_each(|node| _ = node.paused.send_replace(false));
+    world.nodes.iter().for_each(|node| node.paused.set(false));
 }
 
 #[tokio::test(start_paused = true)]

@@ -8,7 +8,7 @@ use crate::constants::DELAY_SAMPLES;
 
 /// The last [`DELAY_SAMPLES`] samples. Those not yet taken count as 0, so a delay must
 /// last before it shows in full.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct RecentDelay([Duration; DELAY_SAMPLES]);
 
 impl RecentDelay {
@@ -24,6 +24,13 @@ impl RecentDelay {
     /// The mean, with no sample counting for more than `limit`.
     pub fn mean_within(&self, limit: Duration) -> Duration {
         self.0.iter().map(|&sample| sample.min(limit)).sum::<Duration>() / DELAY_SAMPLES as u32
+    }
+
+    /// The least that the mean will be once these `waits` have ended, unless it is higher now.
+    pub fn mean_with(&self, waits: impl Iterator<Item = Duration>) -> Duration {
+        let mut later = self.clone();
+        waits.for_each(|wait| later.add(wait));
+        later.mean().max(self.mean())
     }
 
     pub fn median(&self) -> Duration {

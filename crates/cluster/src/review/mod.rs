@@ -184,6 +184,7 @@ async fn probe(shared: &Shared, host: &dyn Host, peer: MemberEntry) {
     let (member, timeout) = (peer.id.random, Limits::of(peer.lease()).probe_timeout);
     let (sent, request) = (shared.env.now(), message(shared, member));
     let cluster = shared.state.read().placement.cluster;
+    shared.review.lock().note_sent(member, sent);
     let outcome = host.probe(cluster, &peer.address, request, timeout).await;
     let (now, mut review) = (shared.env.now(), shared.review.lock());
     let took = match outcome {
@@ -199,7 +200,7 @@ async fn probe(shared: &Shared, host: &dyn Host, peer: MemberEntry) {
         ProbeOutcome::Denied if review.has_answered(member) => now - sent,
         ProbeOutcome::Answered(_) | ProbeOutcome::Denied | ProbeOutcome::Unanswered => timeout,
     };
-    review.note_delay(member, took.min(timeout));
+    review.note_delay(member, sent, took.min(timeout));
 }
 
 fn judge(shared: &Shared) {

@@ -54,7 +54,9 @@ pub(crate) struct Review {
     has_failed_alone: bool,
     /// The members that it probes, by the random part of their ids.
     watched: BTreeMap<u64, RecentDelay>,
-    /// Those of them that have ever replied.
+    /// Its probes that are under way: to whom, and since when.
+    unanswered: BTreeSet<(u64, Instant)>,
+    /// The watched members that have ever replied.
     answered: BTreeSet<u64>,
     /// The last probe or reply from each address and member. Two nodes may claim one address.
     heard: BTreeMap<(String, u64), (Instant, Probe)>,
@@ -128,7 +130,12 @@ impl Review {
         self.hear(now, reply);
     }
 
-    pub(super) fn note_delay(&mut self, member: u64, took: Duration) {
+    pub(super) fn note_sent(&mut self, member: u64, sent: Instant) {
+        self.unanswered.insert((member, sent));
+    }
+
+    pub(super) fn note_delay(&mut self, member: u64, sent: Instant, took: Duration) {
+        self.unanswered.remove(&(member, sent));
         self.watched.entry(member).and_modify(|delay| delay.add(took));
     }
 
@@ -144,6 +151,8 @@ impl Review {
     pub fn message(&self, now: Instant, to: u64) -> Probe {
         let worked = self.placement_reads.worked.min(self.renewals.worked);
         let seen = self.watched.get(&to);
+        // A node that wakes from a pause may ask before it has answered the probes that waited for it.
+        let waits = self.unanswered.iter().filter(|it| it.0 == to).map(|&(_, sent)| now - sent);
         Probe {
             trouble: self.trouble().into(),
             load: self.load,
@@ -157,7 +166,7 @@ impl Review {
             failed_read: self.failed_read.clone(),
             has_read: self.has_read_for.contains(&to),
             seen_member: seen.map_or(0, |_| to),
-            seen_us: seen.map_or(0, |delay| micros(delay.mean())),
+            seen_us: seen.map_or(0, |delay| micros(delay.mean_with(waits))),
             seen_others_us: self.fastest_but(to).map(|delay| micros(delay.mean())),
             ..Probe::default()
         }

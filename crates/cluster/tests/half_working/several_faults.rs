@@ -116,7 +116,7 @@ fn break_node(world: &mut World, node: usize) -> (bool, bool) {
         3 => *link.faults.lock() = slow_storage(1800),
         4 => link.faults.lock().reads_fail = true,
         5 => world.ail(node, unreachable()),
-        6 => _ = world.nodes[node].paused.send_replace(true),
+        6 => world.nodes[node].paused.set(true),
         _ => {}
     }
     (kind >= 3, kind == 7)

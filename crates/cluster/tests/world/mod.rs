@@ -2,9 +2,12 @@
 
 pub mod bucket;
 mod network;
+mod pause;
 
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::{Poll, ready};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -14,10 +17,10 @@ use tidemark_env::{Env, Instant, Platform, Pool};
 use tidemark_protocol::TaskId;
 use tidemark_protocol::wire::Probe;
 use tidemark_storage::{Bucket, Storage, Uploads};
-use tokio::sync::watch;
 
 pub use self::bucket::{Faults, Link, Store};
 pub use self::network::{Ailments, Network};
+use self::pause::{Gate, Pause};
 
 pub const TICK: Duration = Duration::from_millis(10);
 pub const WARMING: Duration = Duration::from_secs(3);
@@ -26,7 +29,7 @@ struct Machine {
     env: Env,
     clock_rate: f64,
     wall_clock_lead_ms: Arc<Mutex<u64>>,
-    paused: watch::Receiver<bool>,
+    gate: Gate,
 }
 
 impl Platform for Machine {
@@ -43,16 +46,11 @@ impl Platform for Machine {
     }
 
     fn spawn(&self, _: Pool, mut task: BoxFuture<'static, ()>) {
-        let mut paused = self.paused.clone();
-        self.env.detach(async move {
-            while paused.wait_for(|paused| !paused).await.is_ok() {
-                tokio::select! {
-                    biased;
-                    changed = paused.changed() => if changed.is_err() { return },
-                    () = &mut task => return,
-                }
-            }
-        });
+        let gate = self.gate.clone();
+        self.env.detach(poll_fn(move |context| match ready!(gate.poll(context)) {
+            true => task.as_mut().poll(context),
+            false => Poll::Ready(()),
+        }));
     }
 
     fn random(&self) -> u64 {
@@ -119,7 +117,7 @@ pub struct Node {
     pub address: String,
     pub member: Arc<Member>,
     pub link: Arc<Link>,
-    pub paused: watch::Sender<bool>,
+    pub paused: Pause,
     pub wall_clock_lead_ms: Arc<Mutex<u64>>,
     pub storage_gets_queued: bool,
     /// As a follower it never catches up.
@@ -207,8 +205,9 @@ impl World {
 
     /// `link` is `bucket`, or one of its stripes.
     pub fn start_on(&mut self, address: String, link: Arc<Link>, bucket: Arc<dyn Bucket>) {
-        let paused = watch::Sender::new(false);
-        let percent = 100 - self.drift_percent + self.env.random() % 2 * 2 * self.drift_percent;
+        let draw = self.env.random();
+        let paused = Pause::new(draw);
+        let percent = 100 - self.drift_percent + draw % 2 * 2 * self.drift_percent;
         let (env, clock_rate) = (self.env.clone(), percent as f64 / 100.0);
         let reports = Arc::new(Reports::default());
         let wall_clock_lead_ms = Arc::<Mutex<u64>>::default();
@@ -216,7 +215,7 @@ impl World {
             env,
             clock_rate,
             wall_clock_lead_ms: wall_clock_lead_ms.clone(),
-            paused: paused.subscribe(),
+            gate: paused.gate(),
         }));
         let storage = Storage::new(env.clone(), bucket);
         let config = Config { slots: self.slots, ..Config::new(address.clone()) };
@@ -237,7 +236,7 @@ impl World {
         };
         let bundles = tidemark_bundle::Bundles::new(env.clone(), &storage);
         let member = Arc::new(Member::join(env, storage, config, Arc::new(host), bundles));
-        self.network.listen(&address, &member, paused.subscribe());
+        self.network.listen(&address, &member, paused.gate());
         self.nodes.push(Node {
             address,
             member,

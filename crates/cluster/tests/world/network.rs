@@ -1,6 +1,7 @@
 //! Carries the members' probes of each other, and fails as told.
 
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -9,7 +10,8 @@ use tidemark_cluster::{Member, ProbeOutcome};
 use tidemark_env::Env;
 use tidemark_protocol::wire::Probe;
 use tidemark_storage::Uploads;
-use tokio::sync::watch;
+
+use super::pause::Gate;
 
 /// What is wrong with the node at one address, other than with its lease's storage.
 #[derive(Clone, Copy, Default)]
@@ -34,8 +36,7 @@ pub struct Ailments {
     pub is_old: bool,
 }
 
-/// With whether its machine is paused.
-type Listener = (Weak<Member>, watch::Receiver<bool>);
+type Listener = (Weak<Member>, Gate);
 
 #[derive(Default)]
 pub struct Network {
@@ -45,10 +46,10 @@ pub struct Network {
 
 impl Network {
     /// The first live node at an address keeps it.
-    pub fn listen(&self, address: &str, member: &Arc<Member>, paused: watch::Receiver<bool>) {
+    pub fn listen(&self, address: &str, member: &Arc<Member>, gate: Gate) {
         let mut listeners = self.listeners.lock();
         if listeners.get(address).is_none_or(|(member, _)| member.strong_count() == 0) {
-            listeners.insert(address.into(), (Arc::downgrade(member), paused));
+            listeners.insert(address.into(), (Arc::downgrade(member), gate));
         }
     }
 
@@ -68,12 +69,12 @@ impl Network {
         if receiver.denies {
             return ProbeOutcome::Denied;
         }
-        let (member, mut paused) = self.listeners.lock()[to].clone();
+        let (member, gate) = self.listeners.lock()[to].clone();
         let delay = receiver.disk_delay + env.jitter(receiver.answer_delay);
         if !delay.is_zero() {
             env.sleep(delay).await;
         }
-        let is_running = paused.wait_for(|paused| !paused).await.is_ok();
+        let is_running = poll_fn(|context| gate.poll(context)).await;
         match member.upgrade().filter(|_| is_running) {
             None => ProbeOutcome::Unanswered,
             Some(_) if receiver.is_old => ProbeOutcome::Refused,
