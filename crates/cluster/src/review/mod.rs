@@ -184,7 +184,7 @@ async fn probe(shared: &Shared, host: &dyn Host, peer: MemberEntry) {
     let (member, timeout) = (peer.id.random, Limits::of(peer.lease()).probe_timeout);
     let (sent, request) = (shared.env.now(), message(shared, member));
     let cluster = shared.state.read().placement.cluster;
-    shared.review.lock().note_sent(member, sent);
+    shared.review.lock().note_sent(member, sent, timeout);
     let outcome = host.probe(cluster, &peer.address, request, timeout).await;
     let (now, mut review) = (shared.env.now(), shared.review.lock());
     let took = match outcome {

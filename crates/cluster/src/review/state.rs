@@ -54,8 +54,8 @@ pub(crate) struct Review {
     has_failed_alone: bool,
     /// The members that it probes, by the random part of their ids.
     watched: BTreeMap<u64, RecentDelay>,
-    /// Its probes that are under way: to whom, and since when.
-    unanswered: BTreeSet<(u64, Instant)>,
+    /// The timeouts of its probes that are under way, by their member and when they were sent.
+    unanswered: BTreeMap<(u64, Instant), Duration>,
     /// The watched members that have ever replied.
     answered: BTreeSet<u64>,
     /// The last probe or reply from each address and member. Two nodes may claim one address.
@@ -130,8 +130,8 @@ impl Review {
         self.hear(now, reply);
     }
 
-    pub(super) fn note_sent(&mut self, member: u64, sent: Instant) {
-        self.unanswered.insert((member, sent));
+    pub(super) fn note_sent(&mut self, member: u64, sent: Instant, timeout: Duration) {
+        self.unanswered.insert((member, sent), timeout);
     }
 
     pub(super) fn note_delay(&mut self, member: u64, sent: Instant, took: Duration) {
@@ -152,7 +152,8 @@ impl Review {
         let worked = self.placement_reads.worked.min(self.renewals.worked);
         let seen = self.watched.get(&to);
         // A node that wakes from a pause may ask before it has answered the probes that waited for it.
-        let waits = self.unanswered.iter().filter(|it| it.0 == to).map(|&(_, sent)| now - sent);
+        let waits = self.unanswered.iter().filter(|((member, _), _)| *member == to);
+        let waits = waits.map(|(&(_, sent), &timeout)| (now - sent).min(timeout));
         Probe {
             trouble: self.trouble().into(),
             load: self.load,
@@ -251,5 +252,19 @@ impl Review {
             && says.storage_peak_us < micros(limits.no_storage)
             && says.uploads_failing_us == 0
             && says.failed_read.is_none()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_probe_that_waits_out_its_senders_pause_counts_for_no_more_than_its_timeout() {
+        let (mut review, sent) = (Review::default(), Instant::default());
+        review.watched.insert(7, RecentDelay::default());
+        review.note_sent(7, sent, Duration::from_secs(1));
+        let seen_us = |ms| review.message(sent + Duration::from_millis(ms), 7).seen_us;
+        assert_eq!([0, 500, 30_000].map(seen_us), [0, 50_000, 100_000]);
     }
 }
