@@ -78,7 +78,7 @@ public final class Constants {
   /** The longest recent read shrinks by this factor with each answer. */
   static final double LONGEST_READ_DECAY = 15.0 / 16;
 
-  /** A read whose node has been answering first waits for this many slow reads: 320 ms. */
+  /** A read of a primary that has been answering first waits for this many slow reads: 320 ms. */
   static final int STUCK_SLOW_READS = 64;
 
   /** A task is behind once it has had reads under way for this much longer than it has had none. */

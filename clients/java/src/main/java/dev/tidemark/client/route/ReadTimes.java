@@ -22,7 +22,7 @@ import static dev.tidemark.client.route.Constants.STUCK_SLOW_READS;
  * <p>The average of the node that is left is capped by the other's. Otherwise one stall of the
  * worker, or of both nodes, would keep reads away from it for a minute.
  *
- * <p>If the standby is preferred, for its zone, the two nodes swap their parts in all of this.
+ * <p>If the standby is preferred, for its zone, the two nodes swap their parts in that choice.
  */
 public final class ReadTimes {
   enum Side {
@@ -79,12 +79,14 @@ public final class ReadTimes {
 
   /**
    * Whether a read that has {@code waited} for {@code asked} is more likely stuck than in a queue:
-   * it has taken far longer than any lately. A node that has been answering gets time for object
-   * storage too.
+   * it has taken far longer than any lately. A primary that has been answering gets time for object
+   * storage too. A standby gets none, even if it is preferred: its files are the first to leave a
+   * full disk, and the primary most likely has them.
    */
   synchronized boolean isOverdue(Side asked, long waited) {
     var average = of(swap(asked));
-    long least = average.isOnTrial || average.fades ? slow : STUCK_SLOW_READS * slow;
+    boolean mayFetch = asked == Side.PRIMARY && !average.isOnTrial && !average.fades;
+    long least = mayFetch ? STUCK_SLOW_READS * slow : slow;
     return waited > least && waited > OVERDUE_FACTOR * longest;
   }
 

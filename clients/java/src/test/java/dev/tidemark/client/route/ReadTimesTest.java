@@ -121,6 +121,31 @@ class ReadTimesTest {
     assertEquals(PRIMARY, times.choose(START));
   }
 
+  /** A full disk evicts a standby's cold chunks first, and the primary still has them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReadOfAStandbyThatHasBeenAnsweringIsHedgedBeforeObjectStorageAnswers(boolean isPreferred) {
+    var times = new ReadTimes(START, 5 * MS, isPreferred);
+    for (int read = 0; read < 100; read++) {
+      var side = times.choose(START);
+      times.note(START, side, side == PRIMARY ? 20 * MS : MS, End.ANSWERED);
+    }
+    assertEquals(STANDBY, times.choose(START));
+    assertFalse(times.isOverdue(STANDBY, 5 * MS));
+    assertTrue(times.isOverdue(STANDBY, 6 * MS));
+  }
+
+  @Test
+  void aPrimaryThatReadsHaveTurnedToFromAPreferredStandbyGetsTimeForObjectStorage() {
+    var times = new ReadTimes(START, 5 * MS, true);
+    times.note(START, STANDBY, 640 * MS, End.ANSWERED);
+    for (int read = 0; read < 100; read++) {
+      assertEquals(PRIMARY, times.choose(START));
+      times.note(START, PRIMARY, MS, End.ANSWERED);
+    }
+    assertFalse(times.isOverdue(PRIMARY, 300 * MS));
+  }
+
   /**
    * The mean milliseconds of a batch of ten reads, with a pause after each batch. Each node does
    * one read at a time, and the primary takes 2 ms for it.
