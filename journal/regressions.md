@@ -23,7 +23,7 @@ scripts/mutants lab/mutants/regressions/late-answer-becomes-floor.patch
 | seed | bug | fix | test |
 | --- | --- | --- | --- |
 | 4241 | [An abandoned upload's DELETE overtook its PUT, and the file stayed.](../lab/mutants/regressions/delete-overtakes-upload.patch) | Delete it again 45 s later. | `an_abandoned_upload_that_lands_after_its_delete_is_deleted_again` |
-| 5206 | [A primary that woke after a takeover abandoned its swap, and its files stayed.](../lab/mutants/regressions/abandoned-swap-leaves-files.patch) | Read the manifest back in the background. | `an_old_primary_that_abandons_its_flush_at_any_step_leaves_no_orphan` |
+| 5206 | [A primary that woke after a takeover abandoned its swap, and its files stayed.](../lab/mutants/regressions/abandoned-swap-leaves-files.patch) | Read the manifest back in the background. Since bundles, note the partition for a scan. | `an_old_primary_that_abandons_its_flush_at_any_step_leaves_no_orphan`, and since bundles `a_flush_that_is_abandoned_at_any_step_is_noted_too` |
 | 1000001062253 | [A range in reverse read ahead past the start of its file, and ended early.](../lab/mutants/regressions/reverse-range-ends-early.patch) | Read no more blocks than are left. | `a_range_in_reverse_that_reads_ahead_to_the_start_of_a_file_misses_no_row` |
 | 1000001075618 | [A hot set brought back a deleted row, since a half-done compaction had made an older run look newer.](../lab/mutants/regressions/hot-set-revives-unreached-row.patch) | The manifest says from when such a run has only some rows. | `a_row_that_a_compaction_had_not_reached_when_it_was_cut_short_stays_deleted` |
 | 3000000000546 | [A file that only a snapshot kept came back after its delete, by a late repeat of its upload.](../lab/mutants/regressions/kept-file-forgets-late-upload.patch) | Queue the later deletes when it leaves the current runs. | `a_repeated_upload_that_lands_after_the_release_of_its_snapshot_is_deleted_again` |

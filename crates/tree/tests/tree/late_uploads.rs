@@ -48,6 +48,27 @@ async fn an_upload_that_had_to_be_repeated_is_noted_while_its_file_is_live() {
     assert_eq!(node.forest.take_late_puts().len(), 1);
 }
 
+/// Whether its commit counts is never learned, so only a scan can tell whether its file is an orphan.
+#[tokio::test(start_paused = true)]
+async fn a_flush_that_is_abandoned_at_any_step_is_noted_too() {
+    for steps in 0.. {
+        let world = World::new(1);
+        let node = world.node(&config(), None);
+        let writer = node.claim().await;
+        put(&writer, 0..10).await.unwrap();
+        world.settle().await;
+        let flush = world.env.timeout(LATENCY * steps + LATENCY / 2, put(&writer, 10..20));
+        let is_abandoned = flush.await.is_err();
+        drop(writer);
+        world.settle().await;
+        let is_noted = !node.forest.take_late_puts().is_empty();
+        assert_eq!(is_noted, is_abandoned, "after {steps} steps");
+        if !is_abandoned {
+            return assert!(steps > 1, "none was abandoned between its upload and its commit");
+        }
+    }
+}
+
 /// No handle is left by then, to remember that its upload was repeated.
 #[tokio::test(start_paused = true)]
 async fn a_repeated_upload_that_lands_after_the_release_of_its_snapshot_is_deleted_again() {
