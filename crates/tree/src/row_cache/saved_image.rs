@@ -126,9 +126,13 @@ pub async fn save_image_with_flush(
 fn may_be_saved(version: &SuperVersion) -> bool {
     let rows = &version.rows;
     (rows.was_read() || version.hot_set.is_some())
-        && !rows.warm_up.is_filling()
-        && !rows.warm_up.awaits_turn()
-        && rows.with_table(|it| it.is_at(version.flush_id))
+        && rows.with_table(|table| is_complete(version, table))
+}
+
+/// A table that has been evicted, or emptied for a load, is still at its flush. Its image would have no rows.
+fn is_complete(version: &SuperVersion, table: &SpanTable) -> bool {
+    let warm_up = &version.rows.warm_up;
+    table.is_at(version.flush_id) && !warm_up.is_filling() && !warm_up.awaits_turn()
 }
 
 /// Uploads the protected spans with `batches` applied, a part at a time. It ends early if a flush overtakes
@@ -172,7 +176,9 @@ async fn upload(
         next = rest;
     }
     let Some(first) = parts.first() else { return Ok(None) };
-    *rows.catch_up_lock.lock().await = Some(first.meta.id());
+    let mut known_image = rows.catch_up_lock.lock().await;
+    // A table that was evicted during the upload needs this image back.
+    *known_image = Some(first.meta.id()).filter(|_| !rows.warm_up.awaits_turn());
     rows.with_table(|table| {
         (table.sizes.newly_protected_bytes, table.sizes.saved_bytes) = (0, protected_bytes);
         table.saved_at = Some(io.resources.env.now());
@@ -182,7 +188,7 @@ async fn upload(
 }
 
 /// The protected spans from `from` on that fill a part, and where the next begins. Where not all fit in an
-/// image, it takes only so many bytes of each age. `None` if the table has left `version`.
+/// image, it takes only so many bytes of each age. `None` if the table has left `version`, or memory.
 async fn copy_part(
     version: &SuperVersion,
     mut from: Key,
@@ -198,9 +204,7 @@ async fn copy_part(
                     && room_bytes
                         .is_none_or(|it| std::mem::replace(it, it.saturating_sub(size_bytes)) > 0)
             };
-            table
-                .is_at(version.flush_id)
-                .then(|| table.copy_to(&mut part, &from, part_bytes, takes))
+            is_complete(version, table).then(|| table.copy_to(&mut part, &from, part_bytes, takes))
         })?;
         match next {
             Some(next) if part.sizes.all_bytes() < part_bytes => from = next,

@@ -16,7 +16,7 @@ use super::saved_image::is_whole;
 use super::version_with_cache::SuperVersion;
 use crate::resources::FillGuard;
 
-/// An image that has come back stays at least this long, so that its task catches up.
+/// An image that has come back stays this long while any other can leave, so that its task catches up.
 pub const MIN_TURN: Duration = Duration::from_millis(500);
 /// An image stands for a table while it lacks no more runs than this. Each takes a GET to apply.
 const MAX_LACKING_RUNS: usize = 2;
@@ -60,13 +60,14 @@ impl Turns {
 
 /// Evicts whole images until they have freed `excess_bytes` of protected rows. Returns whether they have.
 ///
-/// Those that one GET brings back go first, and of those the ones that have been here longest.
+/// Those that one GET brings back go first, and of those the ones that have been here longest. One that is
+/// still in its turn goes last. That costs it one GET, where the loss of its rows would cost very many.
 pub(super) fn evict_images(caches: &[Arc<RowCache>], mut excess_bytes: u64) -> bool {
     let mut evictable = Vec::from_iter(caches.iter().filter_map(|cache| {
         let Residence::Saved { lacking_runs } = *cache.residence.lock() else { return None };
         let turn_ends = cache.with_table(|table| table.turn_ends);
-        let has_had_turn = turn_ends.is_none_or(|at| at <= cache.io.resources.env.now());
-        has_had_turn.then_some(((lacking_runs, turn_ends), cache))
+        let is_in_turn = turn_ends.is_some_and(|at| at > cache.io.resources.env.now());
+        Some(((is_in_turn, lacking_runs, turn_ends), cache))
     }));
     evictable.sort_by_key(|(order, _)| *order);
     for (_, cache) in evictable {

@@ -168,6 +168,37 @@ async fn images_that_a_passing_shortage_has_evicted_come_back_together() {
     assert_eq!(node.metric("miss_gets"), 0);
 }
 
+/// The shortage comes at each moment of a flush in turn: while its run, its image and its manifest are written.
+#[tokio::test(start_paused = true)]
+async fn an_image_that_is_evicted_during_a_flush_comes_back_whole() {
+    let (world, ledger) = (World::new(1), MemoryLedger::new(64 << 20, 1 << 20));
+    let config = Config { memory_bytes: 32 << 20, ledger: ledger.clone(), ..cold() };
+    let (node, writers) = take_over_images(&world, &config).await;
+    let set_other_bytes = |other_bytes| {
+        ledger.reconcile(|| other_bytes);
+        node.forest.fit_memory();
+    };
+    for (step, writer) in (0..).zip(&writers) {
+        let flush_hot = async || {
+            let updates = hot().step_by(8).map(|it| (key(it).into(), Some(value(it)), 0));
+            flush(&world, writer, Settings::default(), updates.collect()).await;
+        };
+        // The first flush of a term takes longer.
+        flush_hot().await;
+        let shortage = async {
+            world.env.sleep(FLUSH_AGE + LATENCY / 2 + LATENCY * step).await;
+            set_other_bytes(128 << 20);
+            world.env.sleep(FLUSH_AGE).await;
+            set_other_bytes(0);
+        };
+        join(flush_hot(), shortage).await;
+        for writer in &writers {
+            assert_eq!(read(writer, hot()).await, Vec::from_iter(hot().map(|it| Some(value(it)))));
+        }
+        assert_eq!(node.metric("miss_gets"), 0, "{step}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn images_that_do_not_all_fit_take_turns_and_lose_no_row() {
     let world = World::new(1);
