@@ -130,3 +130,57 @@ async fn without_a_disk_a_busy_partition_keeps_up_beside_many_quiet_ones() {
     let lags = join_all(partitions.into_iter().enumerate().map(send_tail)).await;
     assert!(lags[0] < 50 && lags.iter().all(|&lag| lag < COMMITS / 3), "{lags:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn without_a_disk_a_node_keeps_up_beside_a_small_working_set() {
+    keep_up_beside_working_set(100).await;
+}
+
+/// Expected to fail: see docs/known-issues.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the stores fell behind")]
+async fn so_it_does_beside_a_working_set_that_only_just_fits() {
+    keep_up_beside_working_set(1150).await;
+}
+
+/// One partition has so many `rows` of 20 KB that are being read, and the others write 8 MB a second in all.
+async fn keep_up_beside_working_set(rows: u64) {
+    const COMMITS: u64 = 200;
+    const COMMIT_EVERY: Duration = Duration::from_millis(100);
+    let env = &Env::seeded(1);
+    let link = SharedLink::new(env, 1 << 30);
+    let storage = Storage::new(env.clone(), link.clone());
+    let rig = Rig::start_as(small_config(4 << 20), env.clone(), storage, None).await;
+    let partitions = join_all((0..=40).map(|task| open(&rig, task))).await;
+    for row in 0..rows {
+        let append = segment(1, row, row + 1, &[&row.to_string()], 20_000);
+        while rig.append(append.clone()).await.is_some() {
+            env.sleep(COMMIT_EVERY).await;
+        }
+    }
+    env.sleep(Duration::from_secs(120)).await;
+    for row in (0..rows).flat_map(|row| [row; 2]) {
+        let keys = vec![row.to_string().into()];
+        let stores = vec![wire::StoreRead { store: "store".into(), keys, ..Default::default() }];
+        let read = wire::Read { job: "job".into(), stores, ..Default::default() };
+        rig.call(request::Body::Read(read)).await.unwrap();
+    }
+    assert!(rig.metric("row_cache_bytes").await > rows * 20_000);
+    link.latency_ms.store(100, Relaxed);
+    let began = env.now();
+    let send_tail = async |partition: &Option<wire::Partition>| {
+        let mut applied = 0;
+        while applied < COMMITS {
+            env.sleep(env.jitter(2 * COMMIT_EVERY)).await;
+            let committed = (env.now() - began).div_duration_f64(COMMIT_EVERY) as u64;
+            let end = committed.min(applied + 10).min(COMMITS);
+            let append = segment(1, applied, end, &["key"], (end - applied) as usize * 20_000);
+            if rig.append(wire::Append { partition: partition.clone(), ..append }).await.is_none() {
+                applied = end;
+            }
+        }
+    };
+    join_all(partitions[1..].iter().map(send_tail)).await;
+    let lag = env.now() - began - COMMIT_EVERY * COMMITS as u32;
+    assert!(lag < 20 * COMMIT_EVERY, "the stores fell behind by {lag:?}");
+}
