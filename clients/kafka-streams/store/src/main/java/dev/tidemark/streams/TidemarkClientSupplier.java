@@ -21,6 +21,7 @@ import dev.tidemark.streams.rows.SplitRules;
 import dev.tidemark.streams.rows.StoreSpec;
 import dev.tidemark.streams.stores.RemoteBuffer;
 import dev.tidemark.streams.thread.AdminWrapper;
+import dev.tidemark.streams.thread.Constants;
 import dev.tidemark.streams.thread.ConsumerWrapper;
 import dev.tidemark.streams.thread.ProducerWrapper;
 import dev.tidemark.streams.thread.RestoreConsumerWrapper;
@@ -146,7 +147,9 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
   public Consumer<byte[], byte[]> getConsumer(Map<String, Object> props) {
     var changed =
         CaughtUpSubscription.configure(props, unloggedSubtopologies(props), TidemarkAssignor.class);
-    return wrapMainConsumer(clients.getConsumer(InstanceZone.configure(changed)), props);
+    changed = new HashMap<>(InstanceZone.configure(changed));
+    changed.putIfAbsent(ConsumerConfig.HEARTBEAT_INTERVAL_MS_CONFIG, Constants.HEARTBEAT_MS);
+    return wrapMainConsumer(clients.getConsumer(changed), props);
   }
 
   private synchronized Set<Integer> unloggedSubtopologies(Map<String, Object> consumerConfig) {

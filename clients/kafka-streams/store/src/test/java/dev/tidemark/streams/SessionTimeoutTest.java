@@ -9,6 +9,7 @@ import dev.tidemark.streams.thread.ThreadContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -39,16 +40,27 @@ class SessionTimeoutTest {
   }
 
   /** That of the join which has brought the task. */
-  private int joinedMs(Map<String, Object> settings) {
-    var ms = new CompletableFuture<Integer>();
+  private GroupSession joined(Properties props) {
+    var session = new CompletableFuture<GroupSession>();
     hooks.init =
-        store ->
-            ms.complete(
-                GroupSession.of(ThreadContext.current().consumer).orElseThrow().timeoutMs());
-    try (var instance = new Instance(topology, Instance.onTidemark(job, settings))) {
-      instance.await("the task", ms::isDone);
+        store -> session.complete(GroupSession.of(ThreadContext.current().consumer).orElseThrow());
+    try (var instance = new Instance(topology, props)) {
+      instance.await("the task", session::isDone);
     }
-    return ms.join();
+    return session.join();
+  }
+
+  private int joinedMs(Map<String, Object> settings) {
+    return joined(Instance.onTidemark(job, settings)).timeoutMs();
+  }
+
+  @Test
+  void heartbeatsAreFrequentUnlessTheJobNamesTheirInterval() {
+    Broker.create(1, job);
+    var props = Instance.onTidemark(job, Map.of("heartbeat.interval.ms", 3000));
+    assertEquals(3000, joined(props).heartbeatMs());
+    props.remove("heartbeat.interval.ms");
+    assertEquals(500, joined(props).heartbeatMs());
   }
 
   @ParameterizedTest

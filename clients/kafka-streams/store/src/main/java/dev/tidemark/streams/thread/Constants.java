@@ -60,6 +60,12 @@ public final class Constants {
    */
   static final int SHORT_SESSION_MS = 10_000;
 
+  /**
+   * The heartbeat interval of a job that names none. A thread hears of a rebalance only in a
+   * heartbeat's answer, so Kafka's 3 s would be most of a move.
+   */
+  public static final int HEARTBEAT_MS = 500;
+
   /** It is longer for a job whose heartbeats are rare. Kafka advises this ratio. */
   static final int HEARTBEATS_PER_SESSION = 3;
 
