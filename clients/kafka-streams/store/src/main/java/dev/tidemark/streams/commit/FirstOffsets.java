@@ -96,8 +96,8 @@ public final class FirstOffsets implements ThreadListener {
    */
   private void completeStores(StoreOwnership ofTask) {
     try {
-      thread.stores.all().stream()
-          .filter(store -> store.context == ofTask.context && store.openFeeder() != null)
+      thread.stores.ofTask(ofTask.context).stream()
+          .filter(store -> store.openFeeder() != null)
           .forEach(store -> store.openFeeder().complete());
     } catch (Failure failure) {
       // As after a failed read, which also fails this commit.

@@ -64,7 +64,7 @@ public final class WantedSnapshots implements ThreadListener {
       context.commit();
       return;
     }
-    var stores = thread.stores.all().stream().filter(store -> store.context == context).toList();
+    var stores = thread.stores.ofTask(context);
     if (stores.stream().anyMatch(store -> store.openFeeder() == null || store.isTaskLost())) {
       return;
     }

@@ -217,8 +217,10 @@ public final class Prefetcher {
   private Map<Prefetcher, List<Row>> earlierRows(ConsumerRecord<byte[], byte[]> record) {
     var earlier = new LinkedHashMap<Prefetcher, List<Row>>();
     for (var store : thread.stores) {
-      earlier.put(store.keys(), store.keys().rows(record, MAX_CHAIN_LINKS - 1));
-      earlier.put(store.scans(), store.scans().rows(record, MAX_CHAIN_LINKS - 1));
+      if (store.ownership().context == ownership.context) {
+        earlier.put(store.keys(), store.keys().rows(record, MAX_CHAIN_LINKS - 1));
+        earlier.put(store.scans(), store.scans().rows(record, MAX_CHAIN_LINKS - 1));
+      }
     }
     earlier.values().removeIf(List::isEmpty);
     return earlier;

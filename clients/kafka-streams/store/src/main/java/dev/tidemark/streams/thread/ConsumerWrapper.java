@@ -124,10 +124,11 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
   /** Streams asks for a task's offsets just before it starts the task's processors. */
   @SuppressWarnings("unchecked")
   private Object committed(Method method, Object[] args) throws Throwable {
-    threadContext.stores.all().forEach(ProcessorGuard::install);
+    var stores = threadContext.stores.numberedAs((Set<TopicPartition>) args[0]);
+    stores.forEach(ProcessorGuard::install);
     try {
       var offsets = (Map<TopicPartition, OffsetAndMetadata>) forward(method, args);
-      threadContext.stores.all().forEach(store -> store.noteCommittedInput(offsets));
+      stores.forEach(store -> store.noteCommittedInput(offsets));
       threadContext.emit(listener -> listener.taskStarting((Set<TopicPartition>) args[0]));
       return offsets;
     } catch (UnknownMemberIdException e) {

@@ -30,7 +30,7 @@ public final class OpensTogether implements ThreadListener {
    */
   boolean putsOff(StoreOwnership store) {
     var task = TaskInternals.of(store.context).orElse(null);
-    long remote = thread.stores.all().stream().filter(it -> it.context == store.context).count();
+    long remote = thread.stores.ofTask(store.context).size();
     return task != null
         && task.persistentStores() == remote
         && putOff.add(task)

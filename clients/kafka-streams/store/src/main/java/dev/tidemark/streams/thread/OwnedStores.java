@@ -9,36 +9,51 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.streams.processor.StateStoreContext;
 
 /** The remote stores of one stream thread's tasks, in the order of their {@code init}. */
 public final class OwnedStores {
   private final List<StoreOwnership> all = new CopyOnWriteArrayList<>();
-  private volatile Map<TopicPartition, StoreOwnership> byChangelog = Map.of();
+  private final Map<TopicPartition, StoreOwnership> byChangelog = new ConcurrentHashMap<>();
+
+  /** By the context, of which each task has one. */
+  private final Map<StateStoreContext, List<StoreOwnership>> byTask = new ConcurrentHashMap<>();
 
   synchronized void add(StoreOwnership store) {
     all.add(store);
-    index();
+    byChangelog.put(store.changelog, store);
+    byTask.computeIfAbsent(store.context, none -> new CopyOnWriteArrayList<>()).add(store);
   }
 
   synchronized void remove(StoreOwnership store) {
     all.remove(store);
-    index();
-  }
-
-  private void index() {
-    var index = new HashMap<TopicPartition, StoreOwnership>();
-    all.forEach(store -> index.put(store.changelog, store));
-    byChangelog = index;
+    byChangelog.remove(store.changelog, store);
+    byTask.computeIfPresent(
+        store.context, (task, own) -> own.remove(store) && own.isEmpty() ? null : own);
   }
 
   public List<StoreOwnership> all() {
     return all;
+  }
+
+  /** Those of the task that has this {@code context}. */
+  public List<StoreOwnership> ofTask(StateStoreContext context) {
+    return byTask.getOrDefault(context, List.of());
+  }
+
+  /** Those of the tasks that have the number of one of these {@code inputs}, so all its readers. */
+  List<StoreOwnership> numberedAs(Set<TopicPartition> inputs) {
+    var numbers = inputs.stream().map(TopicPartition::partition).collect(Collectors.toSet());
+    return all.stream().filter(store -> numbers.contains(store.changelog.partition())).toList();
   }
 
   /** Null unless it is the changelog of one of these stores. */

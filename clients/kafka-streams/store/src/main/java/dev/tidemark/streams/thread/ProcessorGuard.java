@@ -314,8 +314,7 @@ final class ProcessorGuard<K, V, L, W>
 
   /** The job's code may have caught a store's exception, or have thrown another in its place. */
   private boolean hasReadFailed() {
-    return thread.stores.all().stream()
-        .filter(other -> other.context == context)
+    return thread.stores.ofTask(context).stream()
         .map(StoreOwnership::failedRead)
         .anyMatch(failure -> failure != null && !failure.isFatal());
   }

@@ -222,9 +222,9 @@ public final class StoreOwnership {
 
   /** Offsets that were read before the task last came here would be stale. */
   private TaskInputs inputsOfOpensUnderWay() {
-    for (var other : threadContext.stores.all()) {
+    for (var other : threadContext.stores.ofTask(context)) {
       var attempt = other.opening;
-      if (other.context == context && attempt != null && !attempt.isDone()) {
+      if (attempt != null && !attempt.isDone()) {
         return other.inputs;
       }
     }
@@ -487,7 +487,7 @@ public final class StoreOwnership {
       return new InvalidStateStoreException("Cannot read " + this + ": " + failure.getMessage());
     }
     failedRead = failure;
-    threadContext.stores.all().forEach(other -> other.isTaskLost |= other.context == context);
+    threadContext.stores.ofTask(context).forEach(other -> other.isTaskLost = true);
     fail(failure);
     if (failure.kind() == Kind.RETRY) {
       threadContext.stores.giveUp(failure);
