@@ -6,6 +6,11 @@ use std::time::Duration;
 
 /// Beyond this many, the least recently used consumer is reassigned, and loses what it prefetched.
 pub(crate) const MAX_IDLE_CONSUMERS: usize = 16;
+/// One consumer reads up to this many partitions together, if they have no more than this many offsets in all.
+pub(crate) const JOINT_READ_PARTITIONS: usize = 256;
+pub(crate) const JOINT_READ_OFFSETS: u64 = 20_000;
+/// It stops at this many bytes, and loses what it has prefetched.
+pub(crate) const JOINT_READ_BYTES: usize = 8 << 20;
 /// A read returns what it has once a poll has given nothing for this long.
 pub(crate) const POLL_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a broker may hold a fetch. It is short, since a consumer that is given another partition
@@ -102,9 +107,11 @@ pub(crate) const MAX_IN_FLIGHT_BYTES: usize = 1 << 30;
 pub(crate) const SPLIT_COPIERS: usize = 16;
 /// Each reads changelogs for one transaction until it has this many bytes, or has read this many partitions.
 pub(crate) const SPLIT_READ_BYTES: usize = 2 << 20;
-pub(crate) const SPLIT_STEPS_PER_COMMIT: usize = 128;
+pub(crate) const SPLIT_STEPS_PER_COMMIT: usize = 512;
+/// A child gets its records in segments of this size, which fit one message to its node.
+pub(crate) const SPLIT_FILL_BYTES: usize = tidemark_protocol::TARGET_MESSAGE_BYTES * 3 / 4;
 /// A copier goes on with its next parent while the children of earlier ones are filled, up to this many parents in all.
-pub(crate) const SPLIT_PARENTS_AT_ONCE: usize = 2;
+pub(crate) const SPLIT_PARENTS_AT_ONCE: usize = 16;
 /// So many rows of each partition are held against their rule before anything is made. A wrong rule fits one row
 /// by chance at most every other time, but a key may have many windows.
 pub(crate) const SPLIT_SAMPLE_ROWS: usize = 1000;

@@ -30,8 +30,8 @@ pub struct Args {
     #[arg(long)]
     allow_behind: bool,
     // Spares such a job a pause of a second or two. Off since the snapshot then cannot roll a busy job back. Give it
-    // for frequent backups. See journal/clones-in-flight.md.
-    /// Do not pause a Kafka Streams job that has repartition topics. Unless that is idle, the snapshot cannot be cloned
+    // for frequent backups, and for a split. See journal/clones-in-flight.md.
+    /// Do not pause a Kafka Streams job that has repartition topics. Unless that is idle, the snapshot can be split, but not cloned
     #[arg(long)]
     no_pause: bool,
     #[command(flatten)]

@@ -16,7 +16,6 @@ use super::snapshot_copy::{TakenIn, copy_error, open};
 use crate::connect::{KafkaArgs, NodeArgs};
 use crate::console_io::{Output, size};
 use crate::constants::{COPY_PROGRESS_INTERVAL, SPLIT_REPORT_INTERVAL};
-use crate::exit_code::log_work_error;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("changelog").required(true))]
@@ -47,7 +46,6 @@ pub async fn run(
     let (client, log) = (nodes.client()?, kafka.connect()?.expect("the parser requires --kafka"));
     let target = Target::Stores(job.clone(), None);
     let source = open(&client, None, &target, &snapshot, TakenIn::default()).await?;
-    source.snapshot().check_cut().map_err(log_work_error)?;
     let changelogs = source.changelogs();
     let plan = log.plan_split(&client, &new, &source.snapshot().parts, &changelogs);
     let mut plan = plan.await.map_err(copy_error)?;

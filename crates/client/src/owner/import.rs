@@ -65,6 +65,11 @@ impl Import {
         client.env.timeout(client.config.timeout, self.owner.flush()).await.map_err(stuck)?
     }
 
+    /// Where the next replay goes on.
+    pub fn replayed(&self) -> Result<Offset, Error> {
+        Ok(self.owner.lock()?.partitions[0].tail.offsets().committed)
+    }
+
     /// What the primary last reported as applied.
     pub fn applied(&self) -> Result<Offset, Error> {
         Ok(self.owner.lock()?.partitions[0].tail.offsets().applied)

@@ -9,6 +9,7 @@ use std::ffi::{CStr, CString, c_char, c_void};
 use std::ptr::{self, NonNull};
 use std::time::Duration;
 
+use rdkafka::TopicPartitionList;
 use rdkafka::bindings as c;
 use rdkafka::client::{Client, ClientContext};
 use rdkafka::consumer::{BaseConsumer, Consumer};
@@ -167,6 +168,22 @@ pub(crate) fn describe_settings(
     }
 }
 
+/// Replaces each logical offset in `list` with the real one, at the client's isolation level. The wrapper has
+/// this only for consumers.
+pub(crate) fn look_up_offsets(
+    client: &Client<impl ClientContext>,
+    list: &mut TopicPartitionList,
+    timeout: Duration,
+) -> Result<(), LogError> {
+    // SAFETY: the client and the list outlive the call, which keeps neither.
+    let code =
+        unsafe { c::rd_kafka_offsets_for_times(client.native_ptr(), list.ptr(), millis(timeout)) };
+    match code.into() {
+        RDKafkaErrorCode::NoError => Ok(()),
+        code => Err(coded_error(code, format!("a lookup of offsets: {code}"))),
+    }
+}
+
 /// All that a consumer group has committed. If they `must_be_stable`, it fails while an open transaction has
 /// replaced any.
 pub(crate) fn group_offsets(
@@ -314,6 +331,10 @@ impl<'a> Polled<'a> {
 
     pub(crate) fn code(&self) -> RDKafkaErrorCode {
         self.fields().err.into()
+    }
+
+    pub(crate) fn partition(&self) -> i32 {
+        self.fields().partition
     }
 
     /// Of the record, or of the end.

@@ -29,6 +29,9 @@ struct StreamsCut<'a> {
     after: Offsets,
 }
 
+/// How the obstacle begins that is looked for last. Snapshots keep it, and a split goes by these words.
+pub(crate) const RECORDS_BETWEEN_TASKS: &str = "records may have been on their way through";
+
 impl KafkaLog {
     /// Completes the cuts of a job's snapshot, with the offsets of the tasks that have no store, and with any reason
     /// why it cannot be cloned. `before` are the [job's inputs](Self::job_inputs) and
@@ -228,8 +231,8 @@ impl<'a> StreamsCut<'a> {
             // In this order, since a job that has read a repartition topic purges it.
             if self.log.has_unread(topics, None, &self.before).await? || self.has_moved().await? {
                 return Ok(Some(format!(
-                    "records may have been on their way through {link}. Take a snapshot once the job \
-                     has read all of that, and has no input"
+                    "{RECORDS_BETWEEN_TASKS} {link}. Take a snapshot once the job has read all of \
+                     that, and has no input"
                 )));
             }
         }

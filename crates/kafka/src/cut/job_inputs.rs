@@ -14,6 +14,7 @@ use crate::connection::group_offsets::{Offsets, by_place, committed, topics_of};
 use crate::connection::librdkafka_ffi::{assigned_topics, group_offsets};
 use crate::constants::MAX_CONCURRENT_POSITION_READS;
 use crate::cut::job_topology::JobTopology;
+use crate::log::bounds::Bound;
 use crate::log::kafka_log::{Shared, Topic};
 use crate::positions::saved::{Found, SavedPosition, positions_name};
 use crate::{KafkaLog, StoreFormat};
@@ -209,9 +210,11 @@ impl KafkaLog {
         let mut unread = Vec::new();
         for name in topics {
             let Some(topic) = self.find(&name).await? else { continue };
-            for index in (0..topic.partitions).filter(|&it| only.is_none_or(|only| only == it)) {
-                let read = offsets.get(&(name.clone(), index)).map_or(0, |it| it.offset);
-                unread.push((topic.clone(), index, Offset(read)));
+            let asked = (0..topic.partitions).filter(|&it| only.is_none_or(|only| only == it));
+            let ends = self.offsets(&topic, asked.clone(), Bound::Written).await?;
+            for (index, end) in asked.zip(ends) {
+                let read = Offset(offsets.get(&(name.clone(), index)).map_or(0, |it| it.offset));
+                unread.extend((read < end).then(|| (topic.clone(), index, read)));
             }
         }
         self.any(unread, |shared, (topic, index, read)| {

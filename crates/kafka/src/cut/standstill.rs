@@ -6,17 +6,16 @@
 
 use std::collections::BTreeMap;
 
-use rdkafka::TopicPartitionList;
-use rdkafka::consumer::{BaseConsumer, Consumer};
+use futures::future::try_join_all;
 use tidemark_client::LogError;
 use tidemark_protocol::wire::InputOffset;
 use tidemark_protocol::{Name, Offset};
 
 use crate::KafkaLog;
-use crate::connection::blocking_calls::{log_error, look_up};
 use crate::connection::group_offsets::{Offsets, by_place};
 use crate::connection::librdkafka_ffi::group_offsets;
-use crate::log::kafka_log::{Shared, Topic};
+use crate::log::bounds::Bound;
+use crate::log::kafka_log::Topic;
 
 /// By topic and partition.
 pub(crate) type Ends = BTreeMap<(String, u32), Offset>;
@@ -37,14 +36,14 @@ impl Standstill {
 }
 
 impl KafkaLog {
-    /// The last stable offsets of some of the `topics` of `job`.
-    pub(crate) async fn decided_ends(
-        &self,
-        job: &Name,
-        topics: &[Topic],
-    ) -> Result<Ends, LogError> {
-        let (job, topics) = (job.clone(), topics.to_vec());
-        self.call(move |shared| shared.ends(&*shared.group(job.as_str())?, &topics)).await
+    /// That `bound` of all partitions of the `topics`.
+    pub(crate) async fn ends(&self, topics: &[Topic], bound: Bound) -> Result<Ends, LogError> {
+        let ask = async |topic: &Topic| {
+            let places = (0..).map(|index| (topic.name.clone(), index));
+            let ends = self.offsets(topic, 0..topic.partitions, bound).await?;
+            Ok::<_, LogError>(Vec::from_iter(places.zip(ends)))
+        };
+        Ok(try_join_all(topics.iter().map(ask)).await?.into_iter().flatten().collect())
     }
 
     /// `None` if a transaction is open in the `topics`, or has offsets of `job`.
@@ -53,13 +52,13 @@ impl KafkaLog {
         job: &Name,
         topics: &[Topic],
     ) -> Result<Option<Standstill>, LogError> {
-        let (job, topics) = (job.clone(), topics.to_vec());
+        // In this order: a transaction that is decided below these ends has its offsets by then.
+        let ends = self.ends(topics, Bound::Written).await?;
+        if ends != self.ends(topics, Bound::Decided).await? {
+            return Ok(None);
+        }
+        let job = job.clone();
         self.call(move |shared| {
-            // In this order: a transaction that is decided below these ends has its offsets by then.
-            let ends = shared.ends(&*shared.uncommitted_consumer()?, &topics)?;
-            if ends != shared.ends(&*shared.group(job.as_str())?, &topics)? {
-                return Ok(None);
-            }
             let (admin, timeout) = (shared.admin.inner(), shared.config.attempt_timeout());
             match group_offsets(admin, job.as_str(), true, timeout) {
                 Ok(offsets) => Ok(Some(Standstill { offsets: by_place(offsets), ends })),
@@ -68,29 +67,5 @@ impl KafkaLog {
             }
         })
         .await
-    }
-}
-
-impl Shared {
-    /// At the isolation level of `consumer`, with one request to each broker.
-    fn ends(&self, consumer: &BaseConsumer, topics: &[Topic]) -> Result<Ends, LogError> {
-        let Some(first) = topics.first() else { return Ok(Ends::new()) };
-        look_up((consumer.client(), &self.config), &first.name, |limit| {
-            let mut list = TopicPartitionList::new();
-            for topic in topics {
-                list.add_partition_range(&topic.name, 0, topic.partitions.cast_signed() - 1);
-            }
-            list.set_all_offsets(rdkafka::Offset::End).map_err(log_error)?;
-            let (found, mut ends) = (consumer.offsets_for_times(list, limit), Ends::new());
-            for entry in found.map_err(log_error)?.elements() {
-                entry.error().map_err(log_error)?;
-                let rdkafka::Offset::Offset(end) = entry.offset() else {
-                    return Err(LogError::Unavailable(format!("{} has no end", entry.topic())));
-                };
-                let place = (entry.topic().into(), entry.partition().cast_unsigned());
-                ends.insert(place, Offset(end.cast_unsigned()));
-            }
-            Ok(ends)
-        })
     }
 }

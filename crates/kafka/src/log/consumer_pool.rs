@@ -1,7 +1,7 @@
 //! A pool of consumers. One that has read a range of offsets is kept, with what it prefetched, for
 //! the next range.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -69,36 +69,61 @@ impl ConsumerPool {
         isolation: Isolation,
         from: Position,
         until: Offset,
-        take: impl FnMut(&Polled<'_>) -> Result<bool, LogError>,
+        mut take: impl FnMut(&Polled<'_>) -> Result<bool, LogError>,
     ) -> Result<Offset, LogError> {
+        Ok(self.read_each(shared, isolation, &[(from, until)], |_, polled| take(polled))?[0])
+    }
+
+    /// The same for `ranges` in several partitions of one topic, which share their fetches. `take` is told which
+    /// range a record is of, and ends them all.
+    pub(crate) fn read_each(
+        &self,
+        shared: &Shared,
+        isolation: Isolation,
+        ranges: &[(Position, Offset)],
+        take: impl FnMut(usize, &Polled<'_>) -> Result<bool, LogError>,
+    ) -> Result<Vec<Offset>, LogError> {
+        let mut reached = Vec::from_iter(ranges.iter().map(|(from, _)| from.offset));
+        let starts = ranges.iter().filter(|(from, until)| from.offset < *until);
+        let starts = Vec::from_iter(starts.map(|(from, _)| from));
+        if starts.is_empty() {
+            return Ok(reached);
+        }
         let config = &shared.config;
         let is_tiered = self.reads_tiered_storage.load(Relaxed);
         let fetch_wait = if is_tiered { TIERED_FETCH_WAIT } else { FETCH_WAIT };
         let PooledConsumer { consumer, topics, .. } =
-            self.consumer_at(config, &from, (fetch_wait, isolation))?;
-        let (offset, refusal) = poll(&consumer, (from.offset, until), config.timeout / 2, take)?;
-        if let Some(refusal) = refusal {
+            self.consumer_at(config, &starts, (fetch_wait, isolation))?;
+        let refusal = poll(&consumer, (ranges, &mut reached), config.timeout / 2, take)?;
+        if let Some((which, refusal)) = refusal {
             // A deposed leader refuses what is beyond its own end. The next consumer may ask another.
-            return if has_offset(shared, &from, offset)? { Ok(offset) } else { Err(refusal) };
+            let has_it = has_offset(shared, &ranges[which].0, reached[which])?;
+            return if has_it { Ok(reached) } else { Err(refusal) };
         }
-        if offset == from.offset && offset < until && self.has_tiered_topics.load(Relaxed) {
+        let has_moved = ranges.iter().zip(&reached).any(|((from, _), at)| from.offset < *at);
+        if !has_moved && self.has_tiered_topics.load(Relaxed) {
             self.reads_tiered_storage.store(true, Relaxed);
         }
         // Reads of aborted records are too rare to keep a consumer for.
         if isolation == Isolation::Uncommitted {
             consumer.unassign().map_err(log_error)?;
-            return Ok(offset);
+            return Ok(reached);
         }
-        let next = (offset < until).then_some(Position { offset, ..from });
+        let next = match (ranges, &reached[..]) {
+            ([(from, until)], &[offset]) if offset < *until => {
+                Some(Position { offset, ..from.clone() })
+            }
+            _ => None,
+        };
         if next.is_none() {
             consumer.unassign().map_err(log_error)?;
             // Each open reads its position, and hundreds may do so at once.
             if self.idle.lock().len() >= MAX_IDLE_CONSUMERS {
-                return Ok(offset);
+                return Ok(reached);
             }
         }
         self.idle.lock().push_back(PooledConsumer { consumer, fetch_wait, topics, next });
-        Ok(offset)
+        Ok(reached)
     }
 
     /// Once a read gets nothing, its consumers will give a broker the time to read from there.
@@ -116,20 +141,23 @@ impl ConsumerPool {
     fn consumer_at(
         &self,
         config: &KafkaConfig,
-        position: &Position,
+        positions: &[&Position],
         (fetch_wait, isolation): (Duration, Isolation),
     ) -> Result<PooledConsumer, LogError> {
+        let position = positions[0];
+        let goes_on =
+            |it: &PooledConsumer| it.next.as_ref().is_some_and(|next| positions == [next]);
         let pooled = if isolation == Isolation::Uncommitted {
             None
         } else {
             let mut idle = self.idle.lock();
-            let at = |next| idle.iter().position(|pooled| pooled.next.as_ref() == next);
-            let index =
-                at(Some(position)).or(at(None)).or((idle.len() >= MAX_IDLE_CONSUMERS).then_some(0));
+            let index = idle.iter().position(goes_on);
+            let index = index.or_else(|| idle.iter().position(|pooled| pooled.next.is_none()));
+            let index = index.or((idle.len() >= MAX_IDLE_CONSUMERS).then_some(0));
             index.and_then(|index| idle.remove(index))
         };
         let pooled = match pooled.filter(|pooled| pooled.fetch_wait >= fetch_wait) {
-            Some(pooled) if pooled.next.as_ref() == Some(position) => return Ok(pooled),
+            Some(pooled) if goes_on(&pooled) => return Ok(pooled),
             Some(mut pooled) => {
                 // Otherwise it would look for the leaders only at its next scan, once a second. After
                 // a failure it still does.
@@ -148,14 +176,12 @@ impl ConsumerPool {
                 }
             }
         };
-        let (mut list, offset) = (TopicPartitionList::new(), position.offset.0.cast_signed());
-        list.add_partition_offset(
-            &position.topic,
-            position.partition,
-            rdkafka::Offset::Offset(offset),
-        )
-        .and_then(|()| pooled.consumer.assign(&list))
-        .map_err(log_error)?;
+        let mut list = TopicPartitionList::new();
+        for Position { topic, partition, offset, .. } in positions {
+            let offset = rdkafka::Offset::Offset(offset.0.cast_signed());
+            list.add_partition_offset(topic, *partition, offset).map_err(log_error)?;
+        }
+        pooled.consumer.assign(&list).map_err(log_error)?;
         Ok(pooled)
     }
 }
@@ -176,40 +202,48 @@ fn has_offset(shared: &Shared, at: &Position, offset: Offset) -> Result<bool, Lo
 }
 
 /// Markers, aborted records and what log compaction has removed are never delivered. They are known
-/// to be passed once a later record comes, or the end. After `limit` it gives what it has, so that
-/// a slow read is not given up with all its progress. The error is set if a broker has no such offset.
+/// to be passed once a later record comes, or the end. After `limit` it stops at what it has `reached`, so that
+/// a slow read is not given up with all its progress. Returns the range, if any, whose offset a broker lacks.
 fn poll(
     consumer: &BaseConsumer,
-    (from, until): (Offset, Offset),
+    (ranges, reached): (&[(Position, Offset)], &mut [Offset]),
     limit: Duration,
-    mut take: impl FnMut(&Polled<'_>) -> Result<bool, LogError>,
-) -> Result<(Offset, Option<LogError>), LogError> {
-    let (mut reached, since) = (from, Instant::now());
-    while reached < until
+    mut take: impl FnMut(usize, &Polled<'_>) -> Result<bool, LogError>,
+) -> Result<Option<(usize, LogError)>, LogError> {
+    let unfinished = ranges.iter().enumerate().filter(|(_, (from, until))| from.offset < *until);
+    let mut unfinished = BTreeMap::from_iter(unfinished.map(|(which, it)| (it.0.partition, which)));
+    let since = Instant::now();
+    while !unfinished.is_empty()
         && since.elapsed() < limit
         && let Some(polled) = Polled::next(consumer, POLL_TIMEOUT)
     {
-        let offset = Offset(polled.offset().try_into().unwrap_or(0));
-        match polled.code() {
-            RDKafkaErrorCode::NoError if offset >= until => return Ok((until, None)),
-            RDKafkaErrorCode::NoError if offset < reached => {
-                return Err(LogError::Lost(format!("offset {offset} came after {reached}")));
-            }
-            RDKafkaErrorCode::NoError => {
-                reached = offset.next();
-                if !take(&polled)? {
-                    break;
-                }
-            }
-            RDKafkaErrorCode::PartitionEOF => reached = reached.max(offset.min(until)),
-            code => {
-                let why = String::from_utf8_lossy(polled.value().unwrap_or_default());
-                let error = coded_error(code, why.into());
-                use RDKafkaErrorCode::{AutoOffsetReset, OffsetOutOfRange};
-                let is_out_of_range = matches!(code, AutoOffsetReset | OffsetOutOfRange);
-                return if is_out_of_range { Ok((reached, Some(error))) } else { Err(error) };
+        use RDKafkaErrorCode::{AutoOffsetReset, NoError, OffsetOutOfRange, PartitionEOF};
+        let (code, which) = (polled.code(), unfinished.get(&polled.partition()).copied());
+        if !matches!(code, NoError | PartitionEOF) {
+            let why = String::from_utf8_lossy(polled.value().unwrap_or_default());
+            let error = coded_error(code, why.into());
+            match (code, which) {
+                (AutoOffsetReset | OffsetOutOfRange, Some(it)) => return Ok(Some((it, error))),
+                (AutoOffsetReset | OffsetOutOfRange, None) => {}
+                _ => return Err(error),
             }
         }
+        let Some(which) = which else { continue };
+        let offset = Offset(polled.offset().try_into().unwrap_or(0));
+        let (at, until) = (&mut reached[which], ranges[which].1);
+        if code == PartitionEOF || offset >= until {
+            *at = offset.clamp(*at, until);
+        } else if offset < *at {
+            return Err(LogError::Lost(format!("offset {offset} came after {at}")));
+        } else {
+            *at = offset.next();
+            if !take(which, &polled)? {
+                break;
+            }
+        }
+        if *at == until {
+            unfinished.remove(&polled.partition());
+        }
     }
-    Ok((reached, None))
+    Ok(None)
 }

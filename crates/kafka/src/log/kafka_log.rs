@@ -10,10 +10,7 @@ use rdkafka::admin::AdminClient;
 use rdkafka::client::{Client, ClientContext, DefaultClientContext};
 use rdkafka::consumer::BaseConsumer;
 use tidemark_client::{Checkpoint, Extent, LogError};
-use tidemark_protocol::{
-    ChangelogId, Invalid, Name, Offset, PartitionId, Record, RecordsBuilder, Segment, Timestamp,
-    check_key,
-};
+use tidemark_protocol::{ChangelogId, Name, Offset, PartitionId};
 use tokio::sync::Semaphore;
 
 use crate::connection::blocking_calls::{Disposable, blocking, invalid, log_error, look_up};
@@ -21,12 +18,9 @@ use crate::connection::config::Isolation;
 use crate::connection::failures::ConnectionFailures;
 use crate::connection::librdkafka_ffi::{Polled, describe_topic};
 use crate::constants::{
-    CALL_RETRY_DELAY, FETCH_WAIT, MAX_CONCURRENT_POSITION_READS, NEW_TOPIC_TIMEOUT,
-    POSITION_SEARCH_FACTOR,
+    CALL_RETRY_DELAY, MAX_CONCURRENT_POSITION_READS, NEW_TOPIC_TIMEOUT, POSITION_SEARCH_FACTOR,
 };
-use crate::log::consumer_pool::{ConsumerPool, GROUP, Position};
-use crate::log::headers::{TIME_HEADER, is_late_mark, is_of_buffer, time_of};
-use crate::store_format::Scratch;
+use crate::log::consumer_pool::{ConsumerPool, Position};
 use crate::{KafkaConfig, StoreFormat};
 
 /// The changelogs in one Kafka cluster. Clones share the connections.
@@ -61,7 +55,6 @@ pub(crate) struct Shared {
     pub(crate) position_reads: Semaphore,
     /// A consumer for each group whose offsets have been read or written.
     groups: Mutex<BTreeMap<String, Arc<Disposable<BaseConsumer>>>>,
-    uncommitted_consumer: Mutex<Option<Arc<Disposable<BaseConsumer>>>>,
 }
 
 #[derive(Clone)]
@@ -158,14 +151,6 @@ impl Shared {
             groups.insert(name.into(), Arc::new(self.config.consumer(name)?));
         }
         Ok(groups[name].clone())
-    }
-
-    /// It is only asked where partitions end, open transactions included.
-    pub(crate) fn uncommitted_consumer(&self) -> Result<Arc<Disposable<BaseConsumer>>, LogError> {
-        let mut kept = self.uncommitted_consumer.lock();
-        let make = || self.config.consumer_with_wait(GROUP, FETCH_WAIT, Isolation::Uncommitted);
-        let consumer = kept.take().map_or_else(|| make().map(Arc::new), Ok)?;
-        Ok(kept.insert(consumer).clone())
     }
 
     /// The first offset, and the last stable offset.
@@ -285,64 +270,6 @@ impl Shared {
         }
         Ok(last)
     }
-
-    pub(crate) fn read(
-        &self,
-        partition: &PartitionId,
-        (from, until): (Offset, Offset),
-        max_bytes: usize,
-    ) -> Result<Segment, LogError> {
-        let topic = self.topic(partition, false)?;
-        let (mut records, mut scratch) = (RecordsBuilder::default(), Scratch::default());
-        let mut gap_start = from;
-        let take = |polled: &Polled<'_>| {
-            let pushed = match (polled.key(), topic.format) {
-                (None, _) => Ok(0),
-                _ if is_late_mark(polled) => Ok(0),
-                (Some(key), StoreFormat::Plain) => {
-                    plain(key, polled).and_then(|row| records.push(row))
-                }
-                (_, StoreFormat::Buffer) if polled.value().is_some() && !is_of_buffer(polled) => {
-                    Err(Invalid::new("it is no record of a suppress() of Kafka 2.6 or later"))
-                }
-                (Some(key), format) => format
-                    .row((key, polled.value(), time_of(polled)), &mut scratch)
-                    .and_then(|row| push_row(&mut records, row)),
-            };
-            let offset = polled.offset();
-            pushed.map_err(|why| LogError::Invalid(format!("{partition} at {offset}: {why}")))?;
-            gap_start = Offset(offset.cast_unsigned()).next();
-            Ok(records.len_bytes() < max_bytes)
-        };
-        let position = topic.position(partition.task.index, from);
-        let end = self.consumers.read(self, position, until, take)?;
-        let segment = Segment { start: from, end, records: records.finish() };
-        // One offset without a record is a marker.
-        if topic.format == StoreFormat::Plain && end > gap_start.next() {
-            return self.with_last_delete((partition, &topic), segment);
-        }
-        Ok(segment)
-    }
-}
-
-/// A job may have written to RocksDB what is too large for a row.
-fn push_row(records: &mut RecordsBuilder, row: Record<'_>) -> Result<usize, Invalid> {
-    // No row has a key that is too long, so its delete has nothing to do.
-    if row.value.is_none() && check_key(row.key).is_err() {
-        return Ok(0);
-    }
-    records.push(row).map_err(|why| {
-        Invalid::new(format!(
-            "{why}. Delete that key while the job runs on RocksDB, and import once Kafka has removed the record: max.compaction.lag.ms makes that sooner"
-        ))
-    })
-}
-
-fn plain<'a>(key: &'a [u8], polled: &'a Polled<'_>) -> Result<Record<'a>, Invalid> {
-    let time = polled.header(TIME_HEADER).and_then(|time| time.try_into().ok());
-    let time =
-        time.ok_or_else(|| Invalid::new("the record was not written by Tidemark's client"))?;
-    Ok(Record { key, value: polled.value(), timestamp: Timestamp(u64::from_be_bytes(time)) })
 }
 
 impl KafkaLog {
@@ -360,7 +287,6 @@ impl KafkaLog {
             marked: Mutex::default(),
             position_reads: Semaphore::new(MAX_CONCURRENT_POSITION_READS),
             groups: Mutex::default(),
-            uncommitted_consumer: Mutex::default(),
         };
         Ok(Self { shared: Arc::new(shared), checkpoint: None })
     }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use rdkafka::TopicPartitionList;
 use rdkafka::admin::{AlterConfig, ConfigSource, NewTopic, ResourceSpecifier, TopicReplication};
 use rdkafka::error::RDKafkaErrorCode;
@@ -10,7 +9,6 @@ use tidemark_client::LogError;
 use tidemark_protocol::Offset;
 
 use crate::connection::blocking_calls::{coded_error, log_error, retry_async, within};
-use crate::constants::MAX_CONCURRENT_POSITION_READS;
 use crate::log::kafka_log::{Shared, Topic};
 use crate::{KafkaLog, StoreFormat};
 
@@ -120,24 +118,6 @@ impl KafkaLog {
     pub(crate) async fn find(&self, topic: &str) -> Result<Option<Topic>, LogError> {
         let topic = topic.to_owned();
         self.call(|shared| shared.describe(topic, StoreFormat::Plain)).await
-    }
-
-    /// The start and the end of each partition, open transactions included.
-    pub(crate) async fn all_bounds(
-        &self,
-        topic: &Topic,
-    ) -> Result<Vec<(Offset, Offset)>, LogError> {
-        let bounds = |index| {
-            let topic = topic.clone();
-            self.call(move |shared| {
-                shared.bounds_for(shared.uncommitted_admin.inner(), &topic, index)
-            })
-        };
-        stream::iter(0..topic.partitions)
-            .map(bounds)
-            .buffered(MAX_CONCURRENT_POSITION_READS)
-            .try_collect()
-            .await
     }
 }
 

@@ -11,7 +11,7 @@ use std::time::SystemTime;
 
 use futures::TryStreamExt;
 use rdkafka::TopicPartitionList;
-use tidemark_client::{Changelog, Error, LogError};
+use tidemark_client::{Error, LogError};
 use tidemark_protocol::{Offset, PartitionId, Records, Segment};
 
 use super::plan::{DividedStore, Parent, SplitPlan, misplaced, too_late};
@@ -24,6 +24,7 @@ use crate::connection::group_offsets::Offsets;
 use crate::constants::{LONGEST_RENEWAL, ROW_BATCH_ROWS, SPLIT_READ_BYTES, SPLIT_STEPS_PER_COMMIT};
 use crate::cut::standstill::Ends;
 use crate::log::kafka_log::Topic;
+use crate::log::segments::joint_reads;
 
 pub(super) struct Copier<'a> {
     pub(super) plan: &'a SplitPlan,
@@ -94,26 +95,27 @@ impl Copier<'_> {
         Ok(())
     }
 
-    /// The records of one transaction, by parent, with the step that follows them. It reads one partition at a
-    /// time, so that all copiers together need no more consumers than the pool keeps.
+    /// The records of one transaction, by parent, with the step that follows them. It does one read at a time, so
+    /// that all copiers together need no more consumers than the pool keeps.
     async fn read_batch(
         &self,
         ends: &Ends,
         time: SystemTime,
     ) -> Result<Vec<(usize, Records, Step)>, Error> {
+        let due = self.parents.iter().enumerate().filter_map(|(which, &(parent, ref step))| {
+            let &Step::Log(offset, since) = step else { return None };
+            let offsets = offset..ends[&place(self.plan, parent)].max(offset);
+            let is_old = time.duration_since(since).is_ok_and(|age| age >= LONGEST_RENEWAL);
+            (is_old || !offsets.is_empty()).then_some(Unread { which, parent, offsets, since })
+        });
         let (mut batch, mut size_bytes, mut rows) = (Vec::new(), 0, 0);
-        for (which, (parent, step)) in self.parents.iter().enumerate() {
-            let &Step::Log(offset, since) = step else { continue };
-            let end = ends[&place(self.plan, parent)].max(offset);
-            if offset == end && !time.duration_since(since).is_ok_and(|age| age >= LONGEST_RENEWAL)
-            {
-                continue;
+        for reads in joint_reads(due, |it| (it.parent.store, it.offsets.clone())) {
+            for (read, segment) in reads.iter().zip(self.read(&reads).await?) {
+                size_bytes += segment.records.bytes().len();
+                rows += segment.records.len();
+                let since = if segment.end == read.offsets.end { time } else { read.since };
+                batch.push((read.which, segment.records, Step::Log(segment.end, since)));
             }
-            let segment = self.read(parent, offset..end, since).await?;
-            size_bytes += segment.records.bytes().len();
-            rows += segment.records.len();
-            let step = Step::Log(segment.end, if segment.end == end { time } else { since });
-            batch.push((which, segment.records, step));
             if size_bytes >= SPLIT_READ_BYTES
                 || rows >= ROW_BATCH_ROWS
                 || batch.len() >= SPLIT_STEPS_PER_COMMIT
@@ -124,23 +126,21 @@ impl Copier<'_> {
         Ok(batch)
     }
 
-    /// Fails if Kafka may have removed a record from these `offsets`, which were decided `since` that time.
-    async fn read(
-        &self,
-        parent: &Parent,
-        offsets: Range<Offset>,
-        since: SystemTime,
-    ) -> Result<Segment, Error> {
-        let (log, Range { start, end }) = (&self.plan.log, offsets);
-        if start == end {
-            return Ok(Segment { start, end, records: Records::default() });
-        }
-        let segment = match log.read(&parent.id, start, end, SPLIT_READ_BYTES).await {
-            Err(LogError::Lost(why)) => return Err(too_late(&parent.id, &why)),
-            segment => segment?,
+    /// Fails if Kafka may have removed one of their records. They are all of one store.
+    async fn read(&self, reads: &[Unread<'_>]) -> Result<Vec<Segment>, Error> {
+        let wanted =
+            Vec::from_iter(reads.iter().map(|it| (it.parent.id.clone(), it.offsets.clone())));
+        let segments = match self.plan.log.segments(&wanted, SPLIT_READ_BYTES).await {
+            Err(LogError::Lost(why)) => {
+                return Err(too_late(&self.plan.store(reads[0].parent).source, &why));
+            }
+            segments => segments?,
         };
-        self.plan.check_deletes_are_kept(parent, since).await?;
-        Ok(segment)
+        let oldest = reads.iter().filter(|it| !it.offsets.is_empty()).min_by_key(|it| it.since);
+        if let Some(oldest) = oldest {
+            self.plan.check_deletes_are_kept(oldest.parent, oldest.since).await?;
+        }
+        Ok(segments)
     }
 
     /// Sends these `rows` of `parent` to its children. That takes most of a split's CPU, so it has a thread.
@@ -178,6 +178,14 @@ impl Copier<'_> {
         steps.into_iter().for_each(|(which, step)| self.parents[which].1 = step);
         Ok(())
     }
+}
+
+/// What a copier has yet to read of one of its parents, and since when that has been decided.
+struct Unread<'a> {
+    which: usize,
+    parent: &'a Parent,
+    offsets: Range<Offset>,
+    since: SystemTime,
 }
 
 enum Rows {

@@ -18,7 +18,7 @@ use super::share::Share;
 use crate::clone::topics::ClonedLog;
 use crate::connection::blocking_calls::invalid;
 use crate::constants::{MAX_CONCURRENT_POSITION_READS, SPLIT_ROWS_WAIT, SPLIT_SAMPLE_ROWS};
-use crate::cut::job_cut::{Parts, cuts};
+use crate::cut::job_cut::{Parts, RECORDS_BETWEEN_TASKS, cuts};
 use crate::cut::job_topology::JobTopology;
 use crate::log::kafka_log::Topic;
 use crate::{KafkaLog, StoreFormat};
@@ -75,6 +75,7 @@ impl KafkaLog {
     ) -> Result<SplitPlan, Error> {
         let stores = parts.iter().filter(|(it, _)| !it.has_records_in_flight());
         let job = parts.keys().next().expect("it has a part").task.job.clone();
+        check_cuts(&job, parts)?;
         let topology = declared(&job, parts)?;
         let (log, client, new) = (self.clone(), client.clone(), new.clone());
         let (inputs, links) = self.inputs_and_links(parts, &topology).await?;
@@ -126,6 +127,18 @@ impl KafkaLog {
         }
         Ok((inputs, links))
     }
+}
+
+/// The tasks' commits need not fit together, as a clone's must, since each changelog is followed from its own.
+fn check_cuts(job: &Name, parts: &Parts) -> Result<(), LogError> {
+    for part in parts.values() {
+        let why =
+            part.cut().map_or("`tidemark snapshot create` did not take it", |it| &it.obstacle);
+        if !why.is_empty() && !why.starts_with(RECORDS_BETWEEN_TASKS) {
+            return Err(invalid(format!("this snapshot of {job} cannot be split: {why}")));
+        }
+    }
+    Ok(())
 }
 
 fn declared(job: &Name, parts: &Parts) -> Result<JobTopology, LogError> {
@@ -306,7 +319,8 @@ impl SplitPlan {
     ) -> Result<(), Error> {
         let retention = self.log.delete_retention(&parent.id).await?;
         if retention.is_some_and(|it| since.elapsed().is_ok_and(|age| age > it / 2)) {
-            return Err(too_late(&parent.id, "it is behind by over half of delete.retention.ms"));
+            let why = "it is behind by over half of delete.retention.ms";
+            return Err(too_late(&self.store(parent).source, why));
         }
         Ok(())
     }
@@ -356,9 +370,10 @@ pub(super) fn misplaced(parent: &PartitionId) -> Error {
     ))
 }
 
-pub(super) fn too_late(parent: &PartitionId, why: &str) -> Error {
+pub(super) fn too_late(changelog: &Topic, why: &str) -> Error {
     Error::Invalid(format!(
-        "the changelog of {parent} may have lost records that the split needs: {why}. Take another \
-         snapshot, and split that under a new name"
+        "{} may have lost records that the split needs: {why}. Take another snapshot, and split that \
+         under a new name",
+        changelog.name
     ))
 }

@@ -4,21 +4,24 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::SystemTime;
 
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{TryStreamExt, stream};
 use tidemark_client::{Error, LogError};
 use tidemark_protocol::CloneStage;
+use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use super::copier::Copier;
-use super::fill::Child;
+use super::fill::{Child, fill};
 use super::plan::{Parent, SplitPlan, doubled};
 use super::steps::Step;
 use super::switch::{Awaited, Switch};
 use crate::clone::producer::CloneProducer;
 use crate::clone::topics::{ClonedLog, Found};
 use crate::connection::blocking_calls::{invalid, retry_async};
-use crate::constants::{SPLIT_COPIERS, SPLIT_PARENTS_AT_ONCE, SPLIT_ROUND_INTERVAL};
-use crate::cut::standstill::Ends;
+use crate::constants::{
+    MAX_IDLE_CONSUMERS, SPLIT_COPIERS, SPLIT_PARENTS_AT_ONCE, SPLIT_ROUND_INTERVAL,
+};
+use crate::log::bounds::Bound;
 use crate::log::headers::{AFTER_MARKS, KEPT_MARK};
 use crate::log::kafka_log::Topic;
 
@@ -62,8 +65,9 @@ impl SplitPlan {
                 let recorded = self.log.group_offsets(&self.steps_group()).await?;
                 copiers.iter_mut().for_each(|it| it.resume(&recorded));
                 progress.copied_partitions.store(0, Relaxed);
-                let children = try_join_all(copiers.iter_mut().map(copy_snapshot)).await?;
-                let children = children.into_iter().flatten().collect();
+                let readers = Semaphore::new(MAX_IDLE_CONSUMERS);
+                let copies = copiers.iter_mut().map(|it| copy_snapshot(it, &readers));
+                let children = try_join_all(copies).await?.into_iter().flatten().collect();
                 Follower { plan: self, targets: &targets, copiers, children }
                     .follow(&mut show)
                     .await?;
@@ -200,7 +204,7 @@ impl SplitPlan {
 }
 
 /// Returns the children of all its parents.
-async fn copy_snapshot(copier: &mut Copier<'_>) -> Result<Vec<Child>, Error> {
+async fn copy_snapshot(copier: &mut Copier<'_>, readers: &Semaphore) -> Result<Vec<Child>, Error> {
     let Copier { plan, targets, progress, .. } = *copier;
     let copied = stream::try_unfold((copier, 0), async |(copier, which)| {
         let Some(&(parent, _)) = copier.parents.get(which) else { return Ok(None) };
@@ -208,10 +212,7 @@ async fn copy_snapshot(copier: &mut Copier<'_>) -> Result<Vec<Child>, Error> {
     });
     let fill = async |parent: &Parent| {
         let (target, index) = (&targets[parent.store], parent.id.task.index);
-        let open = async |index| {
-            let child = Child::open(plan, parent, target, index).await?;
-            child.flush().await.map(|()| child)
-        };
+        let open = |index| Child::open(plan, parent, (target, index), readers);
         let children = try_join_all([index, index + target.partitions / 2].map(open)).await?;
         progress.copied_partitions.fetch_add(1, Relaxed);
         Ok(children)
@@ -236,10 +237,11 @@ impl Follower<'_> {
             let time = SystemTime::now();
             let ends = match switch.look().await? {
                 Some(at) => at.ends.clone(),
-                None => plan.log.decided_ends(&plan.job, &sources).await?,
+                None => plan.log.ends(&sources, Bound::Decided).await?,
             };
             try_join_all(self.copiers.iter_mut().map(|it| it.catch_up(&ends, time))).await?;
-            self.fill(&plan.log.decided_ends(&plan.job, self.targets).await?).await?;
+            let ends = plan.log.ends(self.targets, Bound::Decided).await?;
+            fill(&plan.log, &self.children, &ends).await?;
             let awaited = match plan.share {
                 Some(_) if plan.has_switched().await? => return Ok(()),
                 Some(_) => Some(Awaited::WholeCommand),
@@ -258,13 +260,8 @@ impl Follower<'_> {
         }
     }
 
-    async fn fill(&mut self, ends: &Ends) -> Result<(), Error> {
-        let fills = stream::iter(&mut self.children).map(|it| it.fill(self.plan, ends[&it.place]));
-        fills.buffer_unordered(SPLIT_COPIERS).try_collect().await
-    }
-
     /// With the last markers too, so that no open finds a store behind its log once that is compacted.
-    async fn fill_durably(&mut self) -> Result<(), Error> {
+    async fn fill_durably(&self) -> Result<(), Error> {
         let (plan, targets) = (self.plan, self.targets);
         let settled = || async {
             let open = || {
@@ -276,7 +273,7 @@ impl Follower<'_> {
             plan.log.standstill(&plan.new, targets).await?.ok_or_else(open)
         };
         let ends = retry_async(plan.log.shared.config.timeout, settled).await?.ends;
-        self.fill(&ends).await?;
+        fill(&plan.log, &self.children, &ends).await?;
         try_join_all(self.children.iter().map(Child::flush)).await.map(drop)
     }
 }

@@ -4,9 +4,11 @@
 //! record that it has left unread must be in the partition that has its key's state from now on. All of that is
 //! read from Kafka, and none of it taken on the operator's word.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::Instant;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use rdkafka::TopicPartitionList;
 use tidemark_client::{Error, LogError, Row};
@@ -18,12 +20,16 @@ use super::rules::{child, default_partition, subscription};
 use super::steps::Step;
 use crate::clone::producer::CloneProducer;
 use crate::connection::blocking_calls::{invalid, log_error};
+use crate::connection::config::Isolation;
 use crate::connection::group_offsets::{Offsets, add_offset};
 use crate::constants::{MAX_IDLE_CONSUMERS, SPLIT_QUIET_TIME};
 use crate::cut::in_flight::RecordInFlight;
 use crate::cut::pause::TaskLinks;
 use crate::cut::standstill::Standstill;
+use crate::log::bounds::Bound;
+use crate::log::consumer_pool::Position;
 use crate::log::kafka_log::{Shared, Topic};
+use crate::log::segments::joint_reads;
 
 /// What the operator is to do next. Each has the inputs that it is about, with the partitions that they are to have.
 #[derive(Clone, PartialEq)]
@@ -189,50 +195,73 @@ impl<'a> Switch<'a> {
                 add(&plan.renamed(link), index, 0, of_parent(link, index))?;
             }
         }
-        for input in &plan.inputs {
-            let check = |index| {
-                let (topic, read) = (doubled(input), committed.get(&(input.name.clone(), index)));
-                let read = read.map(|it| Offset(it.offset));
-                plan.log.call(move |shared| shared.first_unread(&topic, index, read))
-            };
-            let firsts =
-                stream::iter(0..2 * input.partitions).map(check).buffered(MAX_IDLE_CONSUMERS);
-            for (index, first) in (0..).zip(firsts.try_collect::<Vec<_>>().await?) {
+        let grown = Vec::from_iter(plan.inputs.iter().map(doubled));
+        let firsts = try_join_all(grown.iter().map(|it| self.first_unread(it, committed))).await?;
+        for (input, firsts) in plan.inputs.iter().zip(firsts) {
+            for (index, first) in (0..).zip(firsts) {
                 add(&input.name, index, first.0, of_parent(input, index))?;
             }
         }
         Ok(list)
     }
+
+    /// Where the new job begins in each partition of an `input` that has grown. Fails if a record after that belongs
+    /// in another partition by now.
+    async fn first_unread(
+        &self,
+        input: &Topic,
+        committed: &Offsets,
+    ) -> Result<Vec<Offset>, LogError> {
+        let (log, name, mut unread) = (&self.plan.log, &input.name, Vec::new());
+        for (index, (start, end)) in (0..).zip(log.bounds_up_to(input, Bound::Decided).await?) {
+            let first = committed.get(&(name.clone(), index)).map_or(start, |it| Offset(it.offset));
+            if !(start..=end).contains(&first) {
+                return Err(invalid(format!(
+                    "Kafka no longer has offset {first} of partition {index} of {name}"
+                )));
+            }
+            unread.push((input.position(index, first), end));
+        }
+        let firsts = unread.iter().map(|(first, _)| first.offset).collect();
+        let groups = joint_reads(unread, |(first, end)| ((), first.offset..*end));
+        let partitions = input.partitions;
+        let check = |group| log.call(move |shared| shared.check_placed(group, partitions));
+        let checks = stream::iter(groups).map(check).buffered(MAX_IDLE_CONSUMERS);
+        checks.try_collect::<()>().await?;
+        Ok(firsts)
+    }
 }
 
 impl Shared {
-    /// Where the new job begins in a partition that the job has `read` so far. Fails if a record after that belongs
-    /// in another partition by now.
-    fn first_unread(
+    /// Fails if one of the `unread` records of a topic with so many `partitions` belongs in another.
+    fn check_placed(
         &self,
-        topic: &Topic,
-        index: u32,
-        read: Option<Offset>,
-    ) -> Result<Offset, LogError> {
-        let ((start, end), name) = (self.bounds(topic, index)?, &topic.name);
-        let first = read.unwrap_or(start);
-        if !(start..=end).contains(&first) {
-            return Err(invalid(format!(
-                "Kafka no longer has offset {first} of partition {index} of {name}"
-            )));
+        unread: Vec<(Position, Offset)>,
+        partitions: u32,
+    ) -> Result<(), LogError> {
+        let (mut left, mut misplaced, since) = (unread.clone(), BTreeMap::new(), Instant::now());
+        while let Some((next, _)) = left.iter().find(|(from, end)| from.offset < *end) {
+            if since.elapsed() >= self.config.timeout {
+                return Err(LogError::Unavailable(format!("{} gives no records", next.topic)));
+            }
+            let reached =
+                self.consumers.read_each(self, Isolation::Committed, &left, |which, it| {
+                    let belongs =
+                        it.key().map(|key| default_partition(key, partitions).cast_signed());
+                    if belongs.is_some_and(|there| there != it.partition()) {
+                        misplaced.insert(which, it.offset());
+                    }
+                    Ok(true)
+                })?;
+            left.iter_mut().zip(reached).for_each(|((from, _), reached)| from.offset = reached);
         }
-        let misplaced = self.last_record(topic, index, first..end, |record| {
-            let is_right =
-                record.key().is_none_or(|it| default_partition(it, topic.partitions) == index);
-            (!is_right).then(|| record.offset())
-        })?;
-        misplaced.map_or(Ok(first), |last| {
-            Err(invalid(format!(
-                "partition {index} of {name} has unread records from offset {first} to {last}, of which \
-                 some belong in another of its {} partitions. Restart its producers, send those records \
-                 again, move the old job's offset past them with kafka-consumer-groups, and run this again",
-                topic.partitions
-            )))
-        })
+        let Some((which, last)) = misplaced.pop_first() else { return Ok(()) };
+        let Position { topic, partition, offset: first, .. } = &unread[which].0;
+        Err(invalid(format!(
+            "partition {partition} of {topic} has unread records from offset {first} to {last}, of which \
+             some belong in another of its {partitions} partitions. Restart its producers, send those \
+             records again, move the old job's offset past them with kafka-consumer-groups, and run this \
+             again"
+        )))
     }
 }

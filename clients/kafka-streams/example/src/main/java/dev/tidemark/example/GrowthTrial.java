@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -14,12 +15,13 @@ import org.apache.kafka.common.TopicPartition;
 /**
  * Rolls the running {@link Pipeline} back to a snapshot, and then splits it into twice its
  * partitions. Both commands are killed and repeated. The three jobs' output together is compared
- * with that of a job on RocksDB, which reads the same records from the first partitions and never
+ * with that of a job on RocksDB, which reads the same records from a few partitions and never
  * stops.
  */
 final class GrowthTrial implements AutoCloseable {
   private static final String[] OPTIONS =
-      "partitions cards backlog spacing-ms rate kills seed java node dir storage-latency"
+      ("partitions cards backlog spacing-ms rate kills seed java node dir storage-latency brokers"
+              + " rollback")
           .split(" ");
 
   static final String IN_FLIGHT = "cloned snapshots with records in flight";
@@ -29,6 +31,8 @@ final class GrowthTrial implements AutoCloseable {
   private static final String GROWN = "grown";
   private static final String REFERENCE = "reference";
   private static final String REFERENCE_INPUT = "same.";
+
+  private static final int MAX_REFERENCE_PARTITIONS = 4;
 
   /** Enough to give each task a recent payment. */
   private static final int SOME_PAYMENTS = 1000;
@@ -47,11 +51,12 @@ final class GrowthTrial implements AutoCloseable {
     partitions = options.number("partitions", 4);
     var plan = LocalCluster.Plan.timed(options, "--cache-dir {dir} --cache-size 4GiB");
     plan = plan.withBroker("group.initial.rebalance.delay.ms=0");
+    plan = plan.withUnreplicatedBrokers(options.number("brokers", 1));
     cluster = new LocalCluster(LocalCluster.folder(options), plan);
     var kept = Map.of("retention.ms", "-1");
     for (String topic : Pipeline.TOPICS) {
       cluster.create(topic, partitions, kept);
-      cluster.create(REFERENCE_INPUT + topic, partitions, kept);
+      cluster.create(REFERENCE_INPUT + topic, Math.min(partitions, MAX_REFERENCE_PARTITIONS), kept);
     }
     for (String job : List.of(BROKEN, MENDED, GROWN, REFERENCE)) {
       cluster.create(FraudTopology.output(job), 1, kept);
@@ -70,7 +75,9 @@ final class GrowthTrial implements AutoCloseable {
   static AuditResult run(List<String> words) throws Exception {
     try (var trial = new GrowthTrial(new Options(words, OPTIONS))) {
       trial.cluster.isKept = true;
-      long brokenEnd = trial.rollBack();
+      trial.input.send(trial.options.number("backlog", 20_000));
+      long brokenEnd =
+          trial.options.find("rollback").equals(Optional.of("no")) ? 0 : trial.rollBack();
       trial.split();
       trial.compare(brokenEnd);
       System.out.println(trial.result);
@@ -84,7 +91,6 @@ final class GrowthTrial implements AutoCloseable {
 
   /** Returns where the first job's output ended at the snapshot. */
   private long rollBack() throws Exception {
-    input.send(options.number("backlog", 20_000));
     input.sendLate();
     var running = List.of(start(BROKEN), start(BROKEN));
     cluster.awaitAllOf(BROKEN, Pipeline.TOPICS);
@@ -128,19 +134,30 @@ final class GrowthTrial implements AutoCloseable {
     input.sendLate();
     var flow = flow();
     cluster.awaitAllOf(MENDED, Pipeline.TOPICS);
-    System.out.print(cluster.operate("snapshot create " + MENDED + " base --timeout 2m").result());
+    long start = System.nanoTime();
+    snapshotWithoutPause();
+    System.out.printf("split: its snapshot took %.1f s%n", secondsSince(start));
     String split = "split %s base %s".formatted(MENDED, GROWN);
     interrupt(split);
-    long start = System.nanoTime();
+    start = System.nanoTime();
+    var before = List.of(cpuSeconds(cluster.brokers), cpuSeconds(cluster.nodes));
     var command = cluster.operate(split);
     command.await(GROWN + " follows");
-    System.out.printf("split: it follows after %.1f s%n", secondsSince(start));
+    System.out.printf(
+        "split: it follows after %.1f s. That took %.1f core-seconds in the command, %.1f in the brokers and %.1f in the nodes%n",
+        secondsSince(start),
+        cpuSeconds(List.of(command)),
+        cpuSeconds(cluster.brokers) - before.get(0),
+        cpuSeconds(cluster.nodes) - before.get(1));
 
     flow.stop();
     long stopped = System.nanoTime();
     command.await(MENDED + " has read all");
+    tell("it has seen the job drain", stopped);
     stop(running);
+    tell("the job has closed", stopped);
     command.await(MENDED + " has stopped");
+    tell("it has seen that", stopped);
     boolean isInterrupted = options.number("kills", 3) > 0;
     if (isInterrupted) {
       command.kill();
@@ -148,21 +165,45 @@ final class GrowthTrial implements AutoCloseable {
     growInputs();
     input.restart();
     input.sendStale();
+    tell("the inputs have grown", stopped);
     if (isInterrupted) {
       startTooEarly();
       command = cluster.operate(split);
     }
     System.out.print(command.result());
-    System.out.printf("split: it is ready %.1f s after the input stopped%n", secondsSince(stopped));
+    tell("it is ready", stopped);
     input.send(SOME_PAYMENTS);
-    start(GROWN);
+    start(GROWN).await(FaultyClientSupplier.ASSIGNED);
+    tell("the new job has its tasks", stopped);
     cluster.awaitAllOf(GROWN, Pipeline.TOPICS);
-    System.out.printf("split: all tasks have committed after %.1f s%n", secondsSince(stopped));
+    tell("all tasks have committed", stopped);
     input.sendLate();
     cluster.operate(split).result();
     input.send(SOME_PAYMENTS);
     input.finish();
     cluster.awaitAllOf(GROWN, Pipeline.TOPICS);
+  }
+
+  /** A task may be reading a repartition topic for the first time. */
+  private void snapshotWithoutPause() throws Exception {
+    Wait.until(
+        "a snapshot that can be split",
+        () -> {
+          var command =
+              cluster.operate("snapshot create " + MENDED + " base --no-pause --timeout 2m");
+          String said = command.result();
+          if (said.contains("on their way") || !said.contains("cannot be cloned")) {
+            return true;
+          }
+          System.out.print(said);
+          cluster.operateOnNodes("snapshot delete " + MENDED + " base --yes").result();
+          return false;
+        });
+  }
+
+  private static void tell(String step, long stoppedNanos) {
+    System.out.printf(
+        "split: %.1f s after the input stopped, %s%n", secondsSince(stoppedNanos), step);
   }
 
   private void growInputs() throws Exception {
@@ -237,6 +278,10 @@ final class GrowthTrial implements AutoCloseable {
 
   private static TopicPartition output(String job) {
     return new TopicPartition(FraudTopology.output(job), 0);
+  }
+
+  private static double cpuSeconds(List<ChildProcess> processes) {
+    return processes.stream().mapToLong(it -> it.cpu().toMillis()).sum() / 1e3;
   }
 
   private static double secondsSince(long nanos) {

@@ -7,6 +7,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,6 +52,12 @@ final class LocalCluster extends ProcessGroup {
 
     Plan withBroker(String properties) {
       return new Plan(java, brokerJava, brokerCount, properties, s3, nodeCount, node);
+    }
+
+    /** Each has a share of the partitions, and none replicates another's. */
+    Plan withUnreplicatedBrokers(int count) {
+      String properties = broker + " default.replication.factor=1 min.insync.replicas=1";
+      return new Plan(java, brokerJava, count, properties, s3, nodeCount, node);
     }
   }
 
@@ -242,12 +249,19 @@ final class LocalCluster extends ProcessGroup {
 
   /** Waits until the job has committed all that these {@code topics} have now. */
   void awaitAllOf(String job, List<String> topics) throws Exception {
+    var committed = new HashMap<TopicPartition, Long>();
     for (String topic : topics) {
       for (var end : ends(topic).entrySet()) {
         var partition = new TopicPartition(topic, end.getKey());
         Wait.until(
             job + " to commit " + partition + "; see " + dir,
-            () -> committedOffsets(job).getOrDefault(partition, 0L) >= end.getValue());
+            () -> {
+              // One answer has all partitions, which may be thousands.
+              if (committed.getOrDefault(partition, 0L) < end.getValue()) {
+                committed.putAll(committedOffsets(job));
+              }
+              return committed.getOrDefault(partition, 0L) >= end.getValue();
+            });
       }
     }
   }

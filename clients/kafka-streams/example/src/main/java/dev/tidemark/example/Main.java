@@ -60,7 +60,7 @@ public final class Main {
           --events strikes one of them, and is timed. The output is compared with RocksDB's.
       grow [--cards 10000] [--backlog 20000] [--rate 300] [--kills 3] [--spacing-ms 20] [--seed 1]
            [--java 'FLAGS'] [--node 'FLAGS'] [--storage-latency 20ms..200ms] [--dir DIR]
-           [--partitions 4] [PROPERTY=VALUE...]
+           [--partitions 4] [--brokers 1] [--rollback no] [PROPERTY=VALUE...]
           Rolls that pipeline back with a clone while it runs, and then doubles its partitions with
           a split. Each command is first killed --kills times, so give 0 to time them. The output
           is compared with that of a job on RocksDB that never stopped.
