@@ -20,9 +20,11 @@ pub const PRODUCE: [u8; 2] = 0_u16.to_be_bytes();
 const FETCH: [u8; 2] = 1_u16.to_be_bytes();
 const LIST_OFFSETS: [u8; 2] = 2_u16.to_be_bytes();
 const METADATA: [u8; 2] = 3_u16.to_be_bytes();
+pub const DELETE_RECORDS: [u8; 2] = 21_u16.to_be_bytes();
 pub const INIT_PRODUCER_ID: [u8; 2] = 22_u16.to_be_bytes();
 pub const ADD_PARTITIONS_TO_TXN: [u8; 2] = 24_u16.to_be_bytes();
 pub const END_TXN: [u8; 2] = 26_u16.to_be_bytes();
+pub const ALTER_CONFIGS: [u8; 2] = 33_u16.to_be_bytes();
 /// All that change a topic, its records, a transaction or a group's offsets.
 const WRITES: [u16; 13] = [0, 8, 19, 20, 21, 22, 24, 25, 26, 28, 33, 37, 44];
 
@@ -57,6 +59,8 @@ pub struct Gate {
     /// The writes that have come, and the number of the first that it holds, from 1.
     pub writes: AtomicUsize,
     pub holds_from: AtomicUsize,
+    /// Until the first is held, only writes of this kind count.
+    pub only: SetOnce<[u8; 2]>,
     pub reached: SetOnce<()>,
     pub opened: SetOnce<()>,
 }
@@ -167,7 +171,11 @@ impl Proxy {
                 if request[4..6] == FETCH && self.is_slow.load(SeqCst) {
                     tokio::time::sleep(Duration::from_secs(2)).await;
                 }
-                if WRITES.contains(&u16::from_be_bytes([request[4], request[5]])) {
+                let kind = [request[4], request[5]];
+                let counts = self.gate.only.get().is_none_or(|it| *it == kind);
+                if WRITES.contains(&u16::from_be_bytes(kind))
+                    && (counts || self.gate.reached.initialized())
+                {
                     self.gate.pass().await;
                 }
                 broker.write_all(&request).await?;

@@ -172,8 +172,7 @@ impl Sequence<'_> {
         self.read_job(&clone).await
     }
 
-    /// Only a Kafka Streams job can be split: `GrowthTrialTest` kills and repeats that. Here it must be refused,
-    /// and change nothing.
+    /// Only a Kafka Streams job can be split: `splits` has one. Here it must be refused, and change nothing.
     pub async fn split_job(&mut self, job: &str) -> Result<()> {
         let (place, new) = (self.pick_place(job, false), format!("{job}-halves"));
         let ran = self.attempt(&format!("split {job} {} {new}", place.name)).await?;

@@ -2,29 +2,34 @@
 //!
 //! Commands are killed and repeated, names are used again, logs are trimmed and files are damaged. Whatever
 //! happens, no read is wrong, every confirmed backup restores, and no command but `drop` loses a row. The `job` is a
-//! Rust job on Kafka, with its clones. lab/README.md says how to run more seeds.
+//! Rust job on Kafka, with its clones. The `splits` have a Kafka Streams job.
+//! lab/README.md says how to run more seeds.
 
 mod commands;
 mod faults;
 mod job;
 mod model;
 mod site;
+mod splits;
+mod streams_job;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::Result;
 use fastrand::Rng;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use tidemark_client::{Task, TaskId};
 
 use self::model::Model;
 use self::site::Site;
+use self::splits::Splits;
 use crate::fixture::World;
 
 const SEEDS: Range<u64> = 0..11;
-const SEEDS_AT_ONCE: usize = 11;
 const STEPS: usize = 40;
+const SPLIT_SEEDS: Range<u64> = 0..3;
+const SPLIT_STEPS: usize = 8;
 
 /// One seed's run.
 struct Sequence<'a> {
@@ -84,41 +89,55 @@ impl Sequence<'_> {
     }
 }
 
-/// How often each command ended in each way, or the violation with all that led to it.
-async fn run_seed(world: &World, seed: u64, steps: usize) -> Result<BTreeMap<String, u32>, String> {
-    let mut sequence = Sequence {
-        site: Site::start(world, seed.is_multiple_of(2)).await,
-        model: Model::default(),
-        random: Rng::with_seed(seed),
-        job_names: ["a", "b", "c", "d"].map(|name| format!("s{seed}{name}")),
-        owners: BTreeMap::new(),
-    };
-    match sequence.run(steps).await {
-        Ok(()) => Ok(sequence.site.outcomes),
-        Err(why) => {
-            Err(format!("{}\nseed {seed} FAILED: {why:#}", sequence.site.events.join("\n")))
-        }
-    }
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn every_confirmed_backup_restores_and_no_command_loses_a_row() {
+    let world = &World::start().await;
+    run_seeds((SEEDS, STEPS), async |seed, steps| {
+        let mut sequence = Sequence {
+            site: Site::start(world, seed.is_multiple_of(2)).await,
+            model: Model::default(),
+            random: Rng::with_seed(seed),
+            job_names: ["a", "b", "c", "d"].map(|name| format!("s{seed}{name}")),
+            owners: BTreeMap::new(),
+        };
+        (sequence.run(steps).await, sequence.site)
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn every_confirmed_backup_restores_and_no_command_loses_a_row() {
-    let seeds = std::env::var("SEEDS").map_or(Vec::from_iter(SEEDS), |text| {
+async fn a_job_that_is_split_emits_each_count_once_however_the_commands_end() {
+    let world = &World::start().await;
+    run_seeds((SPLIT_SEEDS, SPLIT_STEPS), async |seed, steps| {
+        let mut sequence = Splits::new(world, seed).await;
+        (sequence.run(steps).await, sequence.site)
+    })
+    .await;
+}
+
+/// Prints how often each command ended in each way, and each violation with all that led to it. As many seeds run
+/// at once as the test has by default.
+async fn run_seeds<'a>(
+    (seeds, steps): (Range<u64>, usize),
+    run: impl AsyncFn(u64, usize) -> (Result<()>, Site<'a>),
+) {
+    let at_once = seeds.clone().count();
+    let seeds = std::env::var("SEEDS").map_or(seeds, |text| {
         let (first, end) = text.split_once("..").expect("SEEDS is a range, such as 8..100");
-        Vec::from_iter(first.parse().unwrap()..end.parse().unwrap())
+        first.parse().unwrap()..end.parse().unwrap()
     });
-    let steps = std::env::var("STEPS").map_or(STEPS, |text| text.parse().unwrap());
-    let world = World::start().await;
-    let runs = stream::iter(seeds).map(|seed| Box::pin(run_seed(&world, seed, steps)));
-    let mut runs = runs.buffer_unordered(SEEDS_AT_ONCE);
+    let steps = std::env::var("STEPS").map_or(steps, |text| text.parse().unwrap());
+    let runs = stream::iter(seeds).map(|seed| Box::pin(run(seed, steps).map(move |it| (seed, it))));
+    let mut runs = runs.buffer_unordered(at_once);
     let (mut reached, mut failures) = (BTreeMap::<_, u32>::new(), 0);
-    while let Some(run) = runs.next().await {
-        let outcomes = run.unwrap_or_else(|report| {
-            println!("{report}\n");
+    while let Some((seed, (outcome, site))) = runs.next().await {
+        if let Err(why) = outcome {
+            println!("{}\nseed {seed} FAILED: {why:#}\n", site.events.join("\n"));
             failures += 1;
-            BTreeMap::new()
-        });
-        outcomes.into_iter().for_each(|(what, count)| *reached.entry(what).or_default() += count);
+        }
+        site.outcomes
+            .into_iter()
+            .for_each(|(what, count)| *reached.entry(what).or_default() += count);
     }
     println!("{reached:#?}");
     assert_eq!(failures, 0, "that many seeds have failed");

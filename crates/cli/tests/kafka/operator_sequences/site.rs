@@ -80,6 +80,13 @@ impl<'a> Site<'a> {
         format!("{}/{folder}", self.cluster.storage_url())
     }
 
+    /// Adds an event, and returns a name that nothing else has.
+    pub fn note(&mut self, event: String) -> String {
+        let name = format!("event-{}", self.events.len());
+        self.events.push(format!("{name}: {event}"));
+        name
+    }
+
     pub async fn restart_node(&mut self) -> Result<()> {
         self.events.push("the node is killed, and starts again".into());
         self.cluster.nodes[0].restart().await

@@ -19,6 +19,7 @@ import java.util.stream.LongStream;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsConfig;
+import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.errors.StreamsUncaughtExceptionHandler.StreamThreadExceptionResponse;
 
 /** One instance of the job: on Tidemark if it is given nodes, and otherwise on RocksDB. */
@@ -112,18 +113,7 @@ final class JobInstance {
                                     FraudTopology.output(job),
                                     Workload.parse(workload),
                                     PaymentsJob.Engine.valueOf(options.text("engine")))))
-            .or(
-                () ->
-                    options
-                        .find("topology")
-                        .map(
-                            name ->
-                                isPipeline
-                                    ? Pipeline.topology(
-                                        options.find("input").orElse(""),
-                                        FraudTopology.output(job),
-                                        nodes.isPresent())
-                                    : BasketTopology.topology(job, nodes.isPresent())))
+            .or(() -> options.find("topology").map(name -> named(name, job, options)))
             .orElseGet(() -> FraudTopology.topology(job, input, nodes.isPresent(), hasSprees));
     if (nodes.isPresent() && operator.filter(Job::isOptIn).isPresent()) {
       Tidemark.rehearse(props, topology);
@@ -142,6 +132,16 @@ final class JobInstance {
       metric(streams, "worker-file-bytes").forEach(MOST_FILE_BYTES::accumulate);
     }
     new CountDownLatch(1).await();
+  }
+
+  private static Topology named(String name, String job, Options options) {
+    boolean inTidemark = options.find("nodes").isPresent();
+    String output = FraudTopology.output(job);
+    return switch (name) {
+      case Pipeline.NAME -> Pipeline.topology(options.find("input").orElse(""), output, inTidemark);
+      case TallyTopology.NAME -> TallyTopology.topology(options.text("input"), output);
+      default -> BasketTopology.topology(job, inTidemark);
+    };
   }
 
   private static LongStream metric(KafkaStreams streams, String name) {
