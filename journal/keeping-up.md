@@ -14,7 +14,7 @@ One build's capacity moved by a third within minutes, so trust counts and traces
 | a third of `hot-task` on a disk, thousand payments a second | 70 | **54, 58, 52** | [the disk](#a-hot-task) |
 | the same on tmpfs | 156 | **98, 76, 68** | the four cores |
 | the same with nodes 1 ms away | no less | **87, 66, 67:** up to 12% less than the run before each | the proxy shares those cores |
-| an external reader's longest read when its primary is killed; frozen, s | 0.25 | **0.78, 0.74, 0.91; 0.97, 0.91, 0.84** | [five requests in a row](#external-readers) |
+| an external reader's longest read when its primary is killed; frozen, s | 0.25 | **0.45, 0.64, 0.49; 0.57, 0.65, 0.68** | [three requests in a row, for the first read](#external-readers) |
 
 ## Goodput
 
@@ -83,16 +83,26 @@ On tmpfs the task waited in transit for 52 to 58% of its time, though an echo to
 
 ## External readers
 
-By the example `reader_failover`, three runs at once, with storage that answers in 20 to 200 ms. Before bundles it was 0.20 to 0.31 s, and in the last release 4.9.
-The standby must rule out a drop, which was one GET of a manifest. Now it takes these requests in a row:
+By the example `reader_failover`, with storage that answers in 20 to 200 ms. Each build had three kills and three freezes, and all twelve ran at once on four cores. Before bundles it was 0.20 to 0.31 s, and in the last release 4.9.
 
-| read | requests | ms |
+The standby must rule out a drop, which was one GET of a manifest. On bundles it used the general read of a manifest, which does more than a drop needs: it proves that the commit counts.
+It now *peeks*: it takes a commit that may never count, so it waits for no claim, and it reads the placement beside the listing. Apart from that, every read of another member's bundles looks for the seal beside the head and the chain, and not after them.
+
+| read | requests in a row, before | ms | now | ms |
+| --- | --- | --- | --- | --- |
+| the first after the fault | the primary's listing, its head, the bundles before that, its seal, the placement | 512 to 900 | the listing, the head, the bundles before | **450 to 684** |
+| later ones | the listing, the placement | 112 to 423 | both at once | 73 to 234 |
+| the slowest during the takeover | it waits for the claim | 701 to 974, in five runs | the same as later ones, or behind the takeover's own listing | **259 to 341** in three runs, and under 235 in three |
+| reads over 0.25 s, of those until the failover | | 51 of 93 | | 9 of 173 |
+
+**What stands in the way** is that no object at a known path tells of a drop. A member's head has to be found by a listing, and only the head says where its chain begins. Three requests of up to 200 ms cannot promise 0.25 s, and nor could two.
+
+| option | requests in a row | why not |
 | --- | --- | --- |
-| the first after the fault | the primary's listing, its head, the bundles before that, its seal, the placement | 730 to 905 |
-| later ones | the listing, the placement | 75 to 416 |
-| one during the takeover | it waits for the claim | 636 to 969 |
-
-Reading the listing and the placement at once would bring only the middle row under 0.25 s. The first needs a drop that waits for its standbys, so that they need not ask storage.
+| Read the last 128 bundles of the listing beside the head. | 2 | It still misses, and wastes most of those GETs. |
+| The standby follows its primary's bundles all the time. | 2, since the last bundle is new | Its cost grows with the pairs of nodes. |
+| A drop first writes a marker at a fixed path. | 1 | A PUT and an object for each dropped partition, which is what bundles ended. |
+| A drop waits for its standby, which then reads only the placement. | 1 | A drop, and so an owner that must start over, would wait for as long as the two nodes cannot reach each other. |
 
 ## What each limiter earns
 

@@ -5,14 +5,14 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join};
 use parking_lot::Mutex;
 use tidemark_env::{Backoff, Env, Pool, Spawned};
 use tidemark_limits::SingleFlight;
 use tidemark_protocol::{PartitionId, TaskId};
 use tidemark_storage::{Error as StorageError, Storage};
 
-use crate::constants::{BACKOFF, MIRROR_KEPT, READ_TIMEOUT, WINDOWS_KEPT};
+use crate::constants::{BACKOFF, LONGEST_LISTING, MIRROR_KEPT, READ_TIMEOUT, WINDOWS_KEPT};
 use crate::entry::{Entries, Entry};
 use crate::error::Error;
 use crate::folder::{Outline, authors};
@@ -280,6 +280,34 @@ impl Bundles {
         Ok(Found { entry: self.patiently(read).await?, is_in_doubt: false })
     }
 
+    /// The commit that was the partition's last when this call began, or a later one, which may never count. That is
+    /// enough to rule out a drop. Unlike [`Bundles::read`] it waits for no takeover, and reads the placement beside the
+    /// listings. `None` if there is no such commit, or if it cannot tell at once.
+    pub async fn peek(&self, partition: &PartitionId) -> Option<Arc<Entry>> {
+        let (began, writer, roster) = (self.0.env.now(), self.writer().ok()?, self.roster().ok()?);
+        let slot = slot_of(&partition.task, roster.slots.len())?;
+        let others =
+            |it: &Roster| it.holders_of(slot).into_iter().filter(|it| it.0 != writer.author);
+        let floors = Vec::from_iter(others(&roster));
+        let (mirrors, is_fresh) =
+            join(self.0.mirrors.all_fresh(&floors), self.refresh_roster()).await;
+        let (mirrors, ledger) = (mirrors.ok()?, writer.ledger.lock());
+        // The placement may have changed before a listing. A live source then drops the slot, and the bundles of any
+        // other outlast the longest listing.
+        let has_slot = |(author, floor)| {
+            let mirror = mirrors.iter().find(|it| it.author == author);
+            mirror.is_some_and(|it| it.head >= floor && it.terms.contains_key(&slot))
+        };
+        let is_whole = others(&ledger.roster).all(has_slot) && !ledger.is_stopped;
+        if !is_fresh || !is_whole || self.0.env.now() - began > LONGEST_LISTING {
+            return None;
+        }
+        match (ledger.latest(slot, partition), last_holder(&mirrors, slot)) {
+            (Some((own, entry)), other) if other.is_none_or(|(term, _)| term < own) => entry,
+            (_, other) => other?.1.entries(slot).ok()?.get(partition).cloned(),
+        }
+    }
+
     /// As [`Bundles::read`], but without a request if this member has the slot, or has had it. A file that this
     /// member has stopped naming is named by no later commit either.
     pub async fn read_nearby(&self, partition: &PartitionId) -> Result<Option<Arc<Entry>>, Error> {
@@ -352,6 +380,12 @@ impl Bundles {
         roster.ok_or_else(|| Error::Unavailable("this node has not joined a cluster yet".into()))
     }
 
+    /// By a request that began after this call. False if that has failed.
+    async fn refresh_roster(&self) -> bool {
+        let refresh = async { self.0.refresh_roster.get().expect("it was given a roster")().await };
+        self.0.roster_reads.run_fresh(Box::pin(refresh)).await
+    }
+
     /// Repeats `read` for a while if it is unavailable.
     async fn patiently<T, F>(&self, read: impl Fn() -> F) -> Result<T, Error>
     where
@@ -413,8 +447,7 @@ impl Bundles {
             floors.entry(author).and_modify(|it| *it = floor.max(*it)).or_insert(floor);
         }
         let mirrors = self.0.mirrors.all_fresh(&Vec::from_iter(floors.clone())).await;
-        let refresh = async { self.0.refresh_roster.get().expect("it was given a roster")().await };
-        let is_fresh = self.0.roster_reads.run_fresh(Box::pin(refresh)).await;
+        let is_fresh = self.refresh_roster().await;
         let newest = self.roster()?;
         let term = |roster: &Roster, slot: u32| roster.slots.get(slot as usize).map(|it| it.term);
         let is_same = |&it: &u32| {

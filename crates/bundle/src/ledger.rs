@@ -257,6 +257,12 @@ impl Ledger {
         (held.claimed_in <= self.confirmed).then_some(entry)
     }
 
+    /// The last term in which it has loaded the slot, and the partition's newest entry, confirmed or not.
+    pub fn latest(&self, slot: u32, partition: &PartitionId) -> Option<(u64, Option<Arc<Entry>>)> {
+        let held = self.slots.get(&slot)?;
+        Some((held.term, held.records.get(partition).and_then(|record| record.latest.clone())))
+    }
+
     /// The partitions of a slot that have a confirmed entry.
     pub fn partitions(&self, slot: u32) -> impl Iterator<Item = &PartitionId> {
         let records = self.slots.get(&slot).into_iter().flat_map(|held| &held.records);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidemark_env::Env;
@@ -179,21 +179,30 @@ impl Mirrors {
         let is_current = |it: &&Arc<Mirror>| {
             folder.highest() == Some(it.head) && folder.has_both_copies(it.head) && it.slots.is_ok()
         };
-        let mut mirror = match known.filter(is_current) {
-            Some(known) if known.is_confirmed => return Ok(known.clone()),
-            Some(known) => Mirror::clone(known),
-            None => {
+        if let Some(known) = known.filter(is_current).filter(|it| it.is_confirmed) {
+            return Ok(known.clone());
+        }
+        let read = async {
+            let mut mirror = known.map_or_else(|| Mirror::empty(author), |it| Mirror::clone(it));
+            if known.filter(is_current).is_none() {
                 let Some(head) = folder.head(self.mends, &self.memory).await? else {
-                    return Ok(Mirror::empty(author).into());
+                    return Ok(None);
                 };
-                let mut mirror =
-                    known.map_or_else(|| Mirror::empty(author), |it| Mirror::clone(it));
                 mirror.catch_up(folder, &self.memory, head).await?;
-                mirror
             }
+            Ok::<_, Error>(Some(mirror))
         };
-        let has_both_copies = self.mends || folder.has_both_copies(mirror.head);
-        mirror.is_confirmed = has_both_copies && !is_sealed(&self.storage, author).await?;
-        Ok(mirror.into())
+        // The look for the seal must follow both copies of the head. If the listing has them, it need not wait for the reads.
+        let look = async || Ok::<_, Error>(is_sealed(&self.storage, author).await?);
+        let (mirror, is_confirmed) =
+            if folder.highest().is_some_and(|it| folder.has_both_copies(it)) {
+                try_join(read, look()).await.map(|(mirror, is_sealed)| (mirror, !is_sealed))?
+            } else {
+                let mirror = read.await?;
+                let has_both_copies = |it: &Mirror| self.mends || folder.has_both_copies(it.head);
+                let is_confirmed = mirror.as_ref().is_some_and(has_both_copies) && !look().await?;
+                (mirror, is_confirmed)
+            };
+        Ok(mirror.map_or_else(|| Mirror::empty(author), |it| Mirror { is_confirmed, ..it }).into())
     }
 }

@@ -13,7 +13,7 @@ use tidemark_storage::Storage;
 use crate::config::Config;
 use crate::constants::{STARVED_FOR, WRITERS_FIRST_FOR};
 use crate::error::Error;
-use crate::format::Paths;
+use crate::format::{PartitionMeta, Paths};
 use crate::gc::DeletionQueue;
 use crate::inspect;
 use crate::inspect::{FileSummary, ListPosition, ManifestSummary, PartitionList, StoredPartition};
@@ -123,6 +123,12 @@ impl Forest {
     /// The manifest that is in storage, unless the partition never had one.
     pub async fn inspect(&self, partition: PartitionId) -> Result<Option<ManifestSummary>, Error> {
         inspect::summarize_manifest(&self.resources, &Paths::new(partition)).await
+    }
+
+    /// Its state by the manifest that was the last in storage at this call, or by a later one that may never count.
+    /// It waits for no takeover, and gives `None` if it cannot tell at once.
+    pub async fn peek(&self, partition: PartitionId) -> Option<PartitionMeta> {
+        inspect::peek(&self.resources, &Paths::new(partition)).await
     }
 
     /// What a listing says of it. It takes little more memory than the manifest's bytes, but `with_snapshots`.

@@ -236,3 +236,37 @@ async fn commits_and_a_takeover_use_only_the_two_buckets_of_their_member() {
     assert_eq!(claimed(&new).await, Ok(Some("round 9".into())));
     assert_eq!(requests().map(|count| count > 0), [false, true, true, false, false]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_peek_takes_three_requests_in_a_row_and_then_one_also_during_a_takeover() {
+    let world = World::new();
+    let (old, claim) = world.first_primary().await;
+    let standby = world.member(2, roster(1, 1, &[])).await;
+    old.plant(&partition(1), vec![0; 1000].into()).await.unwrap();
+    commit(&old, &claim, "2").await.unwrap();
+    old.plant(&partition(2), "of the head".into()).await.unwrap();
+    old.stop();
+    assert_eq!(world.peek(&standby).await, (Some("2".into()), 3));
+    assert_eq!(world.peek(&standby).await, (Some("2".into()), 1));
+    seal(&world.storage(), author(1)).await.unwrap();
+    world.objects.lock().hanging = Some("twins".into());
+    standby.follow(roster(2, 2, &[(1, 2)]));
+    world.wait(1).await;
+    assert_eq!(world.peek(&standby).await, (Some("2".into()), 1));
+    world.objects.lock().hanging = None;
+    standby.plant(&partition(0), "3".into()).await.unwrap();
+    assert_eq!(world.peek(&standby).await.0, Some("3".into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peek_gives_nothing_of_an_older_source_once_the_last_has_dropped_the_slot() {
+    let world = World::new();
+    world.first_primary().await.0.stop();
+    let moved = roster(2, 2, &[(1, 2)]);
+    let (second, standby) = (world.member(2, moved.clone()).await, world.member(3, moved).await);
+    second.plant(&partition(0), "2".into()).await.unwrap();
+    assert_eq!(world.peek(&standby).await.0, Some("2".into()));
+    second.follow(roster(4, 3, &[]));
+    world.wait(30).await;
+    assert_eq!(world.peek(&standby).await.0, None);
+}

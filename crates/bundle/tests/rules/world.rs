@@ -111,6 +111,18 @@ impl World {
         stuck
     }
 
+    /// The manifest that a peek at the first partition finds, and how many requests it takes in a row. The member's
+    /// read of the placement takes one, and finds nothing new.
+    pub async fn peek(&self, member: &Bundles) -> (Option<Bytes>, u128) {
+        let (world, began) = (self.clone(), self.env.now());
+        member.connect(Box::new(move || {
+            let world = world.clone();
+            Box::pin(async move { world.request(|_| true).await })
+        }));
+        let manifest = member.peek(&partition(0)).await.map(|entry| entry.manifest.clone());
+        (manifest, (self.env.now() - began).as_millis() / LATENCY.as_millis())
+    }
+
     pub fn path(&self, member: u64, number: u64, copy: usize) -> String {
         BundleId { author: author(member), number }.path(&self.storage(), copy)
     }

@@ -115,8 +115,7 @@ impl Sources {
         }
         // Only storage knows of a drop or a restore that this replica has missed. It is not refreshed, since the
         // owner's reads would turn to files that are not here.
-        let inspect = async { self.forest.inspect(replica.id.clone()).await.ok()??.meta };
-        let stored = self.gate.admit_reader(replica, inspect).await?;
+        let stored = self.gate.admit_reader(replica, self.forest.peek(replica.id.clone())).await?;
         will_do(&stored).then(|| Source {
             view: view.clone(),
             offset,

@@ -137,6 +137,13 @@ pub async fn summarize_manifest(
     with_manifest(resources, paths, |manifest| summary_of(paths, manifest)).await
 }
 
+/// See [`Forest::peek`](crate::Forest::peek).
+pub async fn peek(resources: &Resources, paths: &Paths) -> Option<PartitionMeta> {
+    let manifest = &resources.bundles.peek(&paths.partition).await?.manifest;
+    let _charge = Decoding::Outline.charge(resources, manifest).await.ok()?;
+    paths.parse_outline(manifest).ok()?.head.meta
+}
+
 /// See [`Forest::kept_files`](crate::Forest::kept_files).
 pub async fn kept_files(resources: &Resources, paths: &Paths) -> Result<Vec<FileSummary>, Error> {
     let list = |manifest: Manifest| {
