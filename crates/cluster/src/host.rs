@@ -74,9 +74,9 @@ pub enum ProbeOutcome {
 
 /// The node, as the cluster sees it.
 pub trait Host: Send + Sync + 'static {
-    /// Every loaded task that it is the primary of, or is handing over. Called at a renewal, with
-    /// no lock held.
-    fn report(&self) -> Vec<TaskReport>;
+    /// The loaded tasks that it is the primary of, or is handing over. It may leave out those for which
+    /// `is_wanted` is false. Called at a renewal, with no lock held.
+    fn report(&self, is_wanted: &dyn Fn(&TaskId) -> bool) -> Vec<TaskReport>;
 
     /// Called at each renewal.
     fn room(&self) -> Room {

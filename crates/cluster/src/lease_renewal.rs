@@ -135,11 +135,13 @@ impl Renewer<'_> {
             )
         };
         self.note_bundles(&bundles);
-        if let Some(member) = placement.index_of(self.id)
-            && self.tracker.is_due(env.now(), &placement)
-        {
+        if let Some(member) = placement.index_of(self.id) {
+            let (now, tracker) = (env.now(), &mut self.tracker);
+            let due = tracker.due_slots(now, &placement, member);
+            let is_due = |task: &_| placement.slot_number(task).is_some_and(|it| due.contains(&it));
+            let tasks = if due.is_empty() { Vec::new() } else { self.host.report(&is_due) };
             let is_in_trouble = self.shared.review.lock().trouble() != Trouble::None;
-            self.tracker.measure(env.now(), &placement, member, self.host.report(), is_in_trouble);
+            tracker.measure(now, &placement, member, tasks, is_in_trouble);
         }
         let mut warm = if drain_timed_out { self.tracker.moving() } else { self.tracker.warm() };
         warm.retain(|slot| bundles.unreleased.binary_search(slot).is_err());

@@ -1,7 +1,7 @@
 //! Turns a node's reports on its tasks into the loads and sizes of its slots, for its lease. No I/O.
 //! Primaries average their own loads and time their own moves, so a new planner can act at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_env::Instant;
@@ -17,11 +17,10 @@ use crate::windowed_mean::WindowedMean;
 
 #[derive(Default)]
 pub(crate) struct LoadTracker {
+    /// When any slots were last measured, and when all were.
+    last_call: Instant,
     measured: Instant,
-    /// The placement's version at that time.
-    version: u64,
-    /// Each task's count of work at that time.
-    work: BTreeMap<TaskId, u64>,
+    task_count: usize,
     slots: BTreeMap<u32, SlotLoad>,
     last_without_queued_gets: Instant,
     throttled_until: Instant,
@@ -33,6 +32,9 @@ pub(crate) struct LoadTracker {
 /// What is known of one slot.
 struct SlotLoad {
     term: u64,
+    measured: Instant,
+    /// Each task's count of work at that time.
+    counts: BTreeMap<TaskId, u64>,
     /// [`TASK_LOAD`] for each task, and the rate of `work`. 0 while the slot is unused.
     load: f64,
     work: WindowedMean,
@@ -51,17 +53,29 @@ struct SlotLoad {
 }
 
 impl LoadTracker {
-    /// A measurement visits every task. So with thousands of them, a renewal mostly repeats the last one's loads.
-    pub fn is_due(&self, now: Instant, placement: &Placement) -> bool {
-        let is_changing = |it: &SlotLoad| it.moving.is_some() || it.unfilled_percent > 0;
-        let pause = Duration::from_secs((self.work.len() / MEASURED_TASKS_PER_S) as u64);
-        // What a lease says of a move counts for the placement that it names.
-        placement.version != self.version
-            || now - self.measured >= pause.min(LOAD_WINDOW / 4)
-            || self.is_throttled()
-            || self.slots.values().any(is_changing)
+    /// The slots that a measurement at this time needs the tasks of. To visit thousands takes long, so a renewal then
+    /// mostly repeats the last loads, but for the slots that are changing.
+    pub fn due_slots(&self, now: Instant, placement: &Placement, member: u32) -> BTreeSet<u32> {
+        let is_settled = |number, slot: &Slot| {
+            self.slots.get(&number).is_some_and(|known| {
+                (known.term, known.unfilled_percent) == (slot.since, 0)
+                    && known.load > 0.0
+                    && known.moving.is_none()
+                    && slot.moving.is_none()
+            })
+        };
+        let (are_all_due, own) = (self.are_all_due(now), placement.primary_slots(member));
+        own.filter(|&(number, slot)| are_all_due || !is_settled(number, slot))
+            .map(|(number, _)| number)
+            .collect()
     }
 
+    fn are_all_due(&self, now: Instant) -> bool {
+        let pause = Duration::from_secs((self.task_count / MEASURED_TASKS_PER_S) as u64);
+        now - self.measured >= pause.min(LOAD_WINDOW / 4) || self.is_throttled()
+    }
+
+    /// `tasks` has at least those of the [`LoadTracker::due_slots`].
     pub fn measure(
         &mut self,
         now: Instant,
@@ -70,12 +84,16 @@ impl LoadTracker {
         tasks: Vec<TaskReport>,
         is_in_trouble: bool,
     ) {
-        let elapsed = now - std::mem::replace(&mut self.measured, now);
-        self.version = placement.version;
-        if !tasks.iter().any(|report| report.storage_gets_queued) {
-            self.last_without_queued_gets = now;
-        } else if now - self.last_without_queued_gets >= THROTTLED_AFTER || self.is_throttled() {
-            self.throttled_until = now + THROTTLED_FOR;
+        let (due, last) = (self.due_slots(now, placement, member), self.last_call);
+        self.last_call = now;
+        if self.are_all_due(now) {
+            self.measured = now;
+            if !tasks.iter().any(|report| report.storage_gets_queued) {
+                self.last_without_queued_gets = now;
+            } else if now - self.last_without_queued_gets >= THROTTLED_AFTER || self.is_throttled()
+            {
+                self.throttled_until = now + THROTTLED_FOR;
+            }
         }
         let mut by_slot = BTreeMap::<_, Vec<_>>::new();
         for report in &tasks {
@@ -84,9 +102,14 @@ impl LoadTracker {
         let mut known = std::mem::take(&mut self.slots);
         let measure = |(number, slot): (u32, &Slot)| {
             let known = known.remove(&number).filter(|slot_load| slot_load.term == slot.since);
-            let mut slot_load = known.unwrap_or_else(|| SlotLoad::new(now, slot));
+            let mut slot_load =
+                known.unwrap_or_else(|| SlotLoad { measured: last, ..SlotLoad::new(now, slot) });
+            if !due.contains(&number) {
+                return (number, slot_load);
+            }
+            let elapsed = now - std::mem::replace(&mut slot_load.measured, now);
             let tasks = by_slot.get(&Some(number)).map_or(&[][..], Vec::as_slice);
-            let work = tasks.iter().map(|report| self.new_work(report) as f64).sum();
+            let work = slot_load.take_work(tasks) as f64;
             slot_load.weigh(now, elapsed, tasks.len(), work);
             slot_load.measure_size(elapsed, tasks.iter().map(|report| report.size).sum());
             slot_load.unfilled_percent = unfilled_percent(tasks);
@@ -111,12 +134,7 @@ impl LoadTracker {
             (number, slot_load)
         };
         self.slots = placement.primary_slots(member).map(measure).collect();
-        self.work = tasks.into_iter().map(|report| (report.task, report.work)).collect();
-    }
-
-    fn new_work(&self, report: &TaskReport) -> u64 {
-        let before = self.work.get(&report.task).copied().unwrap_or(0);
-        report.work.checked_sub(before).unwrap_or(report.work)
+        self.task_count = self.slots.values().map(|slot_load| slot_load.counts.len()).sum();
     }
 
     pub fn loads(&self) -> BTreeMap<u32, u64> {
@@ -194,6 +212,8 @@ impl SlotLoad {
         };
         Self {
             term: slot.since,
+            measured: now,
+            counts: BTreeMap::new(),
             load: slot.load as f64,
             work,
             size: slot.size,
@@ -204,6 +224,19 @@ impl SlotLoad {
             warm: false,
             overdue: false,
         }
+    }
+
+    /// What its `tasks` have done since the last call.
+    fn take_work(&mut self, tasks: &[&TaskReport]) -> u64 {
+        let counts = tasks.iter().map(|report| (report.task.clone(), report.work)).collect();
+        let before = std::mem::replace(&mut self.counts, counts);
+        let new_work = |report: &&TaskReport| {
+            report
+                .work
+                .checked_sub(before.get(&report.task).copied().unwrap_or(0))
+                .unwrap_or(report.work)
+        };
+        tasks.iter().map(new_work).fold(0, u64::saturating_add)
     }
 
     fn weigh(&mut self, now: Instant, elapsed: Duration, tasks: usize, work: f64) {
@@ -260,16 +293,23 @@ mod tests {
     }
 
     #[test]
-    fn thousands_of_tasks_are_measured_rarely_unless_the_placement_changes_or_a_slot_moves() {
-        let (members, slots) = (vec![MemberEntry::default(); 2], vec![Slot::default()]);
+    fn thousands_of_tasks_are_measured_rarely_but_for_the_slots_that_move_or_change_hands() {
+        let (members, slots) = (vec![MemberEntry::default(); 2], vec![Slot::default(); 3]);
         let mut placement = Placement { members, slots, ..Placement::default() };
         let at = |seconds| Instant::at(Duration::from_secs(seconds));
-        assert!(measured(&placement, 999).is_due(at(0), &placement));
-        let many = measured(&placement, 5000);
-        assert_eq!([4, 5].map(|second| many.is_due(at(second), &placement)), [false, true]);
-        (placement.version, placement.slots[0].moving) =
-            (1, Some(Move::new(1, Phase::Releasing, 1)));
-        assert!(many.is_due(at(0), &placement));
-        assert!(measured(&placement, 5000).is_due(at(0), &placement));
+        let due = |tracker: &LoadTracker, seconds, placement: &Placement| {
+            Vec::from_iter(tracker.due_slots(at(seconds), placement, 0))
+        };
+        assert_eq!(due(&measured(&placement, 999), 0, &placement), [0, 1, 2]);
+        let mut many = measured(&placement, 5000);
+        assert_eq!([4, 5].map(|second| due(&many, second, &placement).len()), [0, 3]);
+        placement.version = 1;
+        placement.slots[0].moving = Some(Move::new(1, Phase::Releasing, 1));
+        placement.slots[2].since = 1;
+        assert_eq!(due(&many, 0, &placement), [0, 2]);
+        assert_eq!(due(&measured(&placement, 5000), 0, &placement), [0]);
+        let load = many.loads()[&1];
+        many.measure(at(1), &placement, 0, Vec::new(), false);
+        assert_eq!((many.loads()[&1], many.warm()), (load, vec![0]));
     }
 }

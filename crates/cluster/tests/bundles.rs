@@ -23,7 +23,7 @@ use self::bucket::{Link, Store};
 struct Idle;
 
 impl Host for Idle {
-    fn report(&self) -> Vec<TaskReport> {
+    fn report(&self, _: &dyn Fn(&TaskId) -> bool) -> Vec<TaskReport> {
         Vec::new()
     }
 

@@ -27,6 +27,7 @@ mod refusals;
 mod registry;
 mod report;
 mod service;
+mod slot_duties;
 mod snapshot_requests;
 mod standby;
 mod verify;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use futures::future::join;
 use tidemark_cluster::{Role, end_old_cluster};
 use tidemark_env::{Env, Spawned};
 use tidemark_protocol::wire;
@@ -34,8 +35,8 @@ impl Node {
     ) -> Result<Self, ProbeError> {
         env.start_pools();
         let probed = config.cluster.lease_storage(&storage);
-        probed.probe().await?;
-        probed.probe_reads().await?;
+        let (writes, reads) = join(probed.probe(), probed.probe_reads()).await;
+        writes.and(reads)?;
         end_old_cluster(&env, &probed, &config.cluster).await?;
         let wiring = Wiring::new(env.clone(), storage, disk, network, config);
         let handlers = Arc::new(wiring.handlers());

@@ -52,7 +52,7 @@ impl OwnerRequests {
 
     pub async fn append(&self, request: wire::Append) -> Result<wire::Progress, Refusal> {
         let append = CheckedAppend::from_wire(&request)?;
-        let replica = self.registry.named(request.partition.as_ref())?;
+        let replica = self.claimer.replica_to_serve(request.partition.as_ref())?;
         let (end, backlog, record_count) = (request.end, request.backlog, append.records.len());
         drop(request);
         // After a takeover all tails come at once, and their claims may wait seconds for GETs.
@@ -72,12 +72,12 @@ impl OwnerRequests {
         match progress.as_ref().map_err(Refusal::reason) {
             Ok(_) => {
                 replica.health.records.add(record_count);
-                replica.work.add(record_count)
+                self.registry.add_work(&replica, record_count);
             }
-            Err(Reason::Fenced) => self.counters.fenced_segments.add(1),
-            Err(Reason::Busy) => self.counters.rejected_segments.add(1),
-            Err(_) => 0,
-        };
+            Err(Reason::Fenced) => _ = self.counters.fenced_segments.add(1),
+            Err(Reason::Busy) => _ = self.counters.rejected_segments.add(1),
+            Err(_) => {}
+        }
         if progress.as_ref().is_err_and(|refusal| refusal.reason() == Reason::Busy) {
             let now = self.env.now();
             let last = replica.last_refused.lock().replace(now);
@@ -90,7 +90,7 @@ impl OwnerRequests {
     }
 
     pub async fn watch(&self, request: wire::Watch) -> Result<wire::Progress, Refusal> {
-        let replica = self.registry.named(request.partition.as_ref())?;
+        let replica = self.claimer.replica_to_serve(request.partition.as_ref())?;
         let primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
         let health = replica.health.clone();
         // A watch lasts long, and the replica could not be evicted while it had a reference.
@@ -224,6 +224,6 @@ impl OwnerRequests {
         &self,
         partition: Option<&wire::Partition>,
     ) -> Result<Arc<PrimaryPartition>, Refusal> {
-        self.claimer.primary(&*self.registry.named(partition)?, IfCorrupt::Refuse).await
+        self.claimer.primary(&self.claimer.replica_to_serve(partition)?, IfCorrupt::Refuse).await
     }
 }

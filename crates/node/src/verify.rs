@@ -65,7 +65,7 @@ impl Verifier {
             with_storage_timeout(&self.env, CLAIM_TIMEOUT, found).await?.ok_or_else(unknown_store)
         };
         if request.path == manifest_path(&partition) {
-            return Box::pin(self.claimer.confirmed_primary(&*find().await?)).await.map(drop);
+            return Box::pin(self.claimer.confirmed_primary(&find().await?)).await.map(drop);
         }
         let queued = async {
             let _permit = self.running.acquire().await;
@@ -107,7 +107,11 @@ impl Verifier {
         }
     }
 
-    async fn check(&self, replica: &Replica, cache_only: bool) -> Result<wire::Verified, Refusal> {
+    async fn check(
+        &self,
+        replica: &Arc<Replica>,
+        cache_only: bool,
+    ) -> Result<wire::Verified, Refusal> {
         if cache_only {
             // A standby is asked once its primary has found every object sound.
             self.corruption.forget(&replica.id);

@@ -20,7 +20,8 @@ use crate::inspect::{FileSummary, ListPosition, ManifestSummary, PartitionList, 
 use crate::manifest::{VersionSet, VersionSets};
 use crate::migration::Migration;
 use crate::resources::{
-    BlockCachePurge, FileCache, ObsoleteFiles, Purpose, Rank, ReadMemory, Resources, purge_loop,
+    BlockCachePurge, FileCache, JobTotals, ObsoleteFiles, Purpose, Rank, ReadMemory, Resources,
+    purge_loop,
 };
 use crate::row_cache::{RowCaches, row_eviction_loop};
 use crate::sst::{OpenSsts, PartitionIo, index_eviction_loop};
@@ -179,6 +180,11 @@ impl Forest {
     /// Where the CPU time of `job` is counted, if it has had a tree here.
     pub fn cpu_account(&self, job: &str) -> Option<CpuAccount> {
         self.resources.counters.cpu_account(job)
+    }
+
+    /// What `job` has used of this node so far.
+    pub fn job_totals(&self, job: &Name) -> JobTotals {
+        self.resources.counters.job_totals(job)
     }
 
     /// Whether it has a disk cache.

@@ -2,9 +2,11 @@
 //!
 //! A primary answers a watch when it has news, but one that is frozen or has lost its lease may never do so. So
 //! of the watches that stand at a node, one is its lookout and asks whether it is well. All the others
-//! wait for the client to hear of a newer placement. See journal/standing-watches.md.
+//! wait until some task has found that it has left that node. See journal/standing-watches.md.
 
 use std::sync::Arc;
+
+use futures::future::select;
 
 use super::{Node, Router};
 use crate::constants::{RELOCATE_AFTER, WATCH_WAIT};
@@ -17,14 +19,21 @@ impl Router {
         primary: &Arc<Node>,
         in_doubt: impl Future<Output = ()>,
     ) {
-        let as_lookout = async {
-            let _turn = primary.lookout.lock().await;
+        let if_unwell = async {
             Box::pin(self.until_unwell(primary)).await;
             in_doubt.await;
         };
+        let as_lookout = async {
+            let _turn = primary.lookout.lock().await;
+            select(Box::pin(self.placed_elsewhere(primary)), Box::pin(if_unwell)).await;
+        };
+        let behind_others = async {
+            self.deserted(primary).await;
+            Box::pin(self.placed_elsewhere(primary)).await;
+        };
         tokio::select! {
             biased;
-            () = self.placed_elsewhere(primary) => {}
+            () = behind_others => {}
             () = as_lookout => {}
         }
     }

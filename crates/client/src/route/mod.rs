@@ -23,5 +23,5 @@ pub(crate) use self::failure_detector::{WaitingRead, failure_detector_loop};
 pub(crate) use self::nodes::{Node, Nodes};
 pub(crate) use self::read_reporter::{ReadReporter, Waiting};
 pub(crate) use self::read_times::{End, ReadTimes, Side};
-pub(crate) use self::router::{IfBusy, Route, Router, expected_wait};
+pub(crate) use self::router::{IfBusy, Retry, Route, Router, expected_wait};
 pub(crate) use self::wait_clock::Call;

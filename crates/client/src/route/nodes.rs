@@ -18,7 +18,7 @@ use tidemark_limits::TokenBucket;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{PartitionId, Reason, TaskId};
 use tidemark_rpc::{CallError, Lane, Network, PackedRead, Peer, Peers, ReadCall, StoreHandle};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use super::failure_detector::FailureDetector;
 use super::liveness::Liveness;
@@ -40,13 +40,37 @@ pub(crate) struct Node {
     probed: AtomicBool,
     /// Held by the one standing watch that asks whether it is well.
     pub(super) lookout: tokio::sync::Mutex<()>,
-    /// Paces the tasks that ask whether it still is their primary.
-    doubts: Mutex<TokenBucket>,
+    /// The tasks that doubt it queue here, to ask whether it still is their primary or to try it again.
+    doubts: tokio::sync::Mutex<TokenBucket>,
+    /// The cluster and the newest placement in which another node has said that a task has left it.
+    deserted: watch::Sender<(u64, u64)>,
+    /// Notified when it carries out a request on the bulk lane.
+    pub(super) served: Notify,
 }
 
 impl Node {
-    pub(super) fn take_turn_to_ask(&self, now: Instant) -> bool {
-        self.doubts.lock().try_take(now, RELOCATE_AFTER / RELOCATES_OF_A_NODE, RELOCATE_AFTER)
+    /// A few are given at once. Those who wait behind the first have no timer.
+    pub(super) async fn turn_to_ask(&self, env: &Env) {
+        let (mut pace, cost) = (self.doubts.lock().await, RELOCATE_AFTER / RELOCATES_OF_A_NODE);
+        while !pace.try_take(env.now(), cost, RELOCATE_AFTER) {
+            env.sleep(pace.wait_for(env.now(), cost, RELOCATE_AFTER)).await;
+        }
+    }
+
+    pub(super) fn note_deserted(&self, cluster: u64, version: u64) {
+        self.deserted.send_if_modified(|known| {
+            let is_news = known.0 != cluster || known.1 < version;
+            is_news.then(|| *known = (cluster, version)).is_some()
+        });
+    }
+
+    /// Completes once it has lost a task without saying so, by a placement of which `is_news` holds.
+    pub(super) async fn deserted(&self, is_news: impl Fn(u64, u64) -> bool) {
+        _ = self
+            .deserted
+            .subscribe()
+            .wait_for(|&(cluster, version)| is_news(cluster, version))
+            .await;
     }
 
     pub(crate) fn is_suspect(&self) -> bool {
@@ -118,7 +142,9 @@ impl Nodes {
             lapsed: AtomicBool::new(false),
             probed: AtomicBool::new(false),
             lookout: tokio::sync::Mutex::default(),
-            doubts: Mutex::default(),
+            doubts: tokio::sync::Mutex::default(),
+            deserted: watch::Sender::default(),
+            served: Notify::new(),
         });
         by_address.insert(address.into(), node.clone());
         node
@@ -169,7 +195,10 @@ impl Nodes {
                 node.liveness.note_reply();
                 self.detector.set_suspect(node, false);
             }
-            None => self.known.lock().stranded = None,
+            None => {
+                self.known.lock().stranded = None;
+                node.served.notify_waiters();
+            }
             Some(CallError::Unreachable(_)) => self.detector.set_suspect(node, true),
             _ => {}
         }

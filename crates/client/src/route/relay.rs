@@ -12,6 +12,7 @@ use futures::future::maybe_done;
 use tidemark_protocol::wire::{Relay, reply, request};
 use tidemark_protocol::{Reason, TaskId};
 use tidemark_rpc::{CallError, Lane};
+use tokio::sync::watch;
 
 use super::nodes::{Node, Nodes, locate};
 use crate::constants::{RELAY_AFTER, RELAYED_LOCATE_TIMEOUT};
@@ -19,13 +20,13 @@ use crate::constants::{RELAY_AFTER, RELAYED_LOCATE_TIMEOUT};
 /// Whether a client reaches one node by itself.
 #[derive(Default)]
 pub(super) struct Reach {
-    is_cut_off: AtomicBool,
+    pub(super) is_cut_off: watch::Sender<bool>,
     is_being_checked: AtomicBool,
 }
 
 impl Reach {
     pub(super) fn is_cut_off(&self) -> bool {
-        self.is_cut_off.load(Relaxed)
+        *self.is_cut_off.borrow()
     }
 }
 
@@ -45,7 +46,12 @@ impl Nodes {
         self.env.detach(async move {
             let began = nodes.env.now();
             let is_cut_off = nodes.answers_only_standby(&task, &primary, &standby).await;
-            if !primary.reach.is_cut_off.swap(is_cut_off, Relaxed) && is_cut_off {
+            if primary
+                .reach
+                .is_cut_off
+                .send_if_modified(|it| std::mem::replace(it, is_cut_off) != is_cut_off)
+                && is_cut_off
+            {
                 let node = &primary.address;
                 tracing::warn!(node, "cannot reach the primary; going through its standbys");
             }

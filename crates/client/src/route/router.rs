@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use std::time::Duration;
 
-use futures::future::select;
+use futures::future::{OptionFuture, ready};
 use parking_lot::Mutex;
 use tidemark_env::{Backoff, Env, Instant};
 use tidemark_limits::SingleFlight;
@@ -44,6 +44,15 @@ pub(crate) enum IfBusy {
     /// Its timeout starts again with each refusal, so back-pressure blocks a task and never fails it.
     Wait,
     TimeOut,
+}
+
+/// What a request does after its backoff, while many others doubt the same primary.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Retry {
+    /// A caller waits, or the standby may answer.
+    AtOnce,
+    /// Only when its turn has come, or that node has served another.
+    InTurn,
 }
 
 pub(crate) struct Router {
@@ -121,7 +130,12 @@ impl Router {
         let locate = async move {
             let primary = router.route().primary.clone();
             let route = Box::pin(router.nodes.locate(&router.task, primary.as_deref())).await;
-            route.map(|route| _ = router.learn(&route))
+            route.map(|route| {
+                router.learn(&route);
+                let known = router.route();
+                let left = primary.filter(|primary| !known.is_primary(primary));
+                left.inspect(|primary| primary.note_deserted(known.cluster, known.version));
+            })
         };
         self.locating.spawn(self.env(), locate).await.unwrap_or(Err(CallError::TimedOut))
     }
@@ -149,27 +163,48 @@ impl Router {
         known.cluster != self.nodes.cluster() || known.version < version
     }
 
-    /// Locates the task again, if that may tell it anything. The tasks of one primary take turns to ask, and the others
-    /// do only once that has shown a newer placement.
-    async fn refresh_in_turn(self: &Arc<Self>) {
-        let newest = *self.nodes.newest_placement.borrow();
-        let has_turn = |primary: &Arc<Node>| primary.take_turn_to_ask(self.env().now());
-        if self.is_behind(newest) || self.route().primary.as_ref().is_none_or(has_turn) {
-            _ = self.refresh().await;
+    /// Completes once another task has found that it has left `primary`, by a placement that is newer than this one's.
+    pub(super) async fn deserted(&self, primary: &Node) {
+        primary
+            .deserted(|cluster, version| cluster == self.nodes.cluster() && self.is_behind(version))
+            .await;
+    }
+
+    /// Waits until it is worth asking about `primary`. Its tasks take turns at that, until one of them has news for all.
+    async fn until_turn(&self, primary: &Node) {
+        let mut way = primary.reach.is_cut_off.subscribe();
+        tokio::select! {
+            biased;
+            () = self.deserted(primary) => {}
+            () = primary.turn_to_ask(self.env()) => {}
+            _ = way.changed() => {}
         }
     }
 
     /// Completes once the task's primary is no longer `primary`, looking from `quiet` on.
     pub(crate) async fn moved(self: &Arc<Self>, primary: Option<&Arc<Node>>, quiet: Duration) {
-        let env = self.env();
-        env.sleep(quiet).await;
-        let mut newest = self.nodes.newest_placement.subscribe();
-        loop {
-            self.refresh_in_turn().await;
-            if self.route().primary.as_ref().map(Arc::as_ptr) != primary.map(Arc::as_ptr) {
+        self.env().sleep(quiet).await;
+        self.locate_until(primary, || false).await;
+    }
+
+    /// Locates the task again and again, until it has left `primary` or the caller `is_done` for another reason.
+    async fn locate_until(
+        self: &Arc<Self>,
+        primary: Option<&Arc<Node>>,
+        is_done: impl Fn() -> bool,
+    ) {
+        let (env, mut newest) = (self.env(), self.nodes.newest_placement.subscribe());
+        let has_moved =
+            || self.route().primary.as_ref().map(Arc::as_ptr) != primary.map(Arc::as_ptr);
+        while !has_moved() && !is_done() {
+            OptionFuture::from(primary.map(|primary| self.until_turn(primary))).await;
+            if is_done() {
                 return;
             }
-            _ = env.timeout(env.jitter(RELOCATE_AFTER), newest.changed()).await;
+            _ = self.refresh().await;
+            if !has_moved() {
+                _ = env.timeout(env.jitter(RELOCATE_AFTER), newest.changed()).await;
+            }
         }
     }
 
@@ -195,14 +230,6 @@ impl Router {
         let route = primary.reach.is_cut_off().then(|| self.route())?;
         self.check_reach();
         route.standby.clone().filter(|_| route.is_primary(primary))
-    }
-
-    /// Completes once requests for `primary` no longer go by way of `relay`, or directly if that is `None`.
-    async fn rerouted(&self, primary: &Arc<Node>, relay: Option<&Arc<Node>>) {
-        while self.relay_to(primary).as_ref().map(Arc::as_ptr) == relay.map(Arc::as_ptr) {
-            self.check_reach();
-            self.env().sleep(RELOCATE_AFTER).await;
-        }
     }
 
     /// Sends one request to `primary`, once. Gives up `limit` after the answer was due, or sooner if the
@@ -231,14 +258,14 @@ impl Router {
                 }
             }
         };
-        let in_doubt = || async {
-            let (moved, rerouted) =
-                (self.moved(Some(primary), Duration::ZERO), self.rerouted(primary, relay.as_ref()));
-            select(Box::pin(moved), Box::pin(rerouted)).await;
+        let is_rerouted = || {
+            self.check_reach();
+            self.relay_to(primary).as_ref().map(Arc::as_ptr) != relay.as_ref().map(Arc::as_ptr)
         };
+        let in_doubt = || Box::pin(self.locate_until(Some(primary), is_rerouted));
         let give_up = async {
             if expected_wait > WATCH_WAIT {
-                return Box::pin(self.look_out(primary, in_doubt())).await;
+                return Box::pin(self.look_out(primary, async { in_doubt().await })).await;
             }
             self.env().sleep(expected_wait + RELOCATE_AFTER).await;
             in_doubt().await;
@@ -251,7 +278,12 @@ impl Router {
     }
 
     /// Gets ready for another try after `error`: finds the primary if it may have moved, and waits.
-    pub(crate) async fn recover(self: &Arc<Self>, error: &CallError, backoff: &mut Backoff) {
+    pub(crate) async fn recover(
+        self: &Arc<Self>,
+        error: &CallError,
+        backoff: &mut Backoff,
+        retry: Retry,
+    ) {
         let may_have_moved = match error {
             CallError::Refused(refusal) if refusal.reason() == Reason::NotPrimary => {
                 if refusal.route.as_ref().is_some_and(|route| self.learn(route)) {
@@ -275,8 +307,19 @@ impl Router {
             }
         };
         backoff.wait(self.env()).await;
-        if may_have_moved {
-            self.refresh_in_turn().await;
+        let primary = self.route().primary.clone();
+        let must_ask = match primary {
+            _ if !may_have_moved => false,
+            Some(primary) => tokio::select! {
+                biased;
+                () = self.until_turn(&primary) => true,
+                () = primary.served.notified() => false,
+                () = ready(()), if retry == Retry::AtOnce => false,
+            },
+            None => true,
+        };
+        if must_ask {
+            _ = self.refresh().await;
         }
     }
 
@@ -306,7 +349,7 @@ impl Router {
                 Err(error) if !is_final(&error) => error,
                 outcome => return outcome,
             };
-            let recovery = self.recover(&error, &mut backoff);
+            let recovery = self.recover(&error, &mut backoff, Retry::AtOnce);
             // Boxed, to keep the future of the usual case small.
             _ = self.env().timeout(deadline - self.env().now(), Box::pin(recovery)).await;
             if if_busy == IfBusy::Wait && reason(&error) == Some(Reason::Busy) {

@@ -70,7 +70,7 @@ struct TestHost {
 }
 
 impl Host for TestHost {
-    fn report(&self) -> Vec<TaskReport> {
+    fn report(&self, _: &dyn Fn(&TaskId) -> bool) -> Vec<TaskReport> {
         self.reports.0.lock().clone()
     }
 

@@ -33,11 +33,13 @@ pub(super) struct Followers {
 impl Followers {
     /// Runs one feed for each follower that the placement names.
     pub async fn placement_loop(self: Arc<Self>) -> Infallible {
-        let (member, task) = (&self.member, &self.primary.id.task);
-        let mut placement = member.placement_version();
+        let mut duty = self.primary.state().duty.clone();
         let (mut feeds, mut old_followers, mut old_target) = (BTreeMap::new(), Vec::new(), None);
         loop {
-            let (followers, target) = (member.follower_members(task), member.move_target(task));
+            let (followers, target) = {
+                let duty = duty.borrow_and_update();
+                (duty.followers.clone(), duty.move_target.clone())
+            };
             if followers != old_followers || target != old_target {
                 // A feed restarts when its follower changes roles, or has restarted. A new move target may
                 // have more to load, and a new standby of an idle partition would never count as caught up.
@@ -63,7 +65,7 @@ impl Followers {
             }
             tokio::select! {
                 biased;
-                Ok(()) = placement.changed() => {}
+                Ok(()) = duty.changed() => {}
                 never = self.standby_timeout_loop() => match never {},
             }
         }

@@ -9,7 +9,7 @@ use tidemark_cluster::{Role, Term};
 use tidemark_env::{Env, Instant};
 use tidemark_protocol::{Epoch, Incarnation, Offset, PartitionId, Refusal, SnapshotId, wire};
 use tidemark_tree::{PartitionMeta, UnflushedBatch, Writer};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use super::flush::Flush;
 use super::flush_schedule::FlushSchedule;
@@ -21,6 +21,7 @@ use super::upload::Upload;
 use crate::Config;
 use crate::constants::{MAX_WAIT, UPLOAD_TIMEOUT};
 use crate::membership::Membership;
+use crate::slot_duties::Duty;
 
 pub(crate) struct PrimaryPartition {
     pub id: PartitionId,
@@ -64,6 +65,7 @@ pub(crate) struct State {
     pub(super) stalled_until: Instant,
     /// Until then the owner is told that the partition has external readers.
     pub(super) has_readers_until: Instant,
+    pub(super) duty: watch::Receiver<Duty>,
     /// By their addresses.
     pub followers: BTreeMap<String, Follower>,
     pub ended: bool,
@@ -84,7 +86,12 @@ pub(crate) struct Follower {
 
 impl State {
     /// `durable` is what the claimed manifest says.
-    pub(super) fn new(env: &Env, config: &Config, durable: PartitionMeta) -> Self {
+    pub(super) fn new(
+        env: &Env,
+        config: &Config,
+        durable: PartitionMeta,
+        duty: watch::Receiver<Duty>,
+    ) -> Self {
         Self {
             floor: Floor::new(durable.offset, config.standby_timeout),
             schedule: FlushSchedule::new(env, config.flush_bytes, config.flush_age),
@@ -100,6 +107,7 @@ impl State {
             upload_timeout: UPLOAD_TIMEOUT,
             stalled_until: Instant::default(),
             has_readers_until: Instant::default(),
+            duty,
             followers: BTreeMap::new(),
             ended: false,
             hands_over: false,
@@ -211,11 +219,12 @@ impl PrimaryPartition {
 
     pub(super) fn progress(&self, state: &mut State) -> wire::Progress {
         state.floor_told = state.floor.offset();
+        let placement_version = state.duty.borrow().since;
         wire::Progress {
             applied: state.offsets.applied().offset.0,
             durable: state.offsets.durable().offset.0,
             floor: state.floor.offset().0,
-            placement_version: self.member.current_placement_version(),
+            placement_version,
             file_bounds: self.file_bounds(state),
             last_snapshot: state.last_durable_snapshot(),
             wanted_snapshot: self.tell_request(state),

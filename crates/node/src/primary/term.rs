@@ -16,11 +16,13 @@ use crate::Config;
 use crate::counters::Counters;
 use crate::lifecycle_phase::{Lifecycle, Phase};
 use crate::membership::Membership;
+use crate::slot_duties::SlotDuties;
 
 pub(crate) struct TermRunner {
     pub env: Env,
     pub config: Arc<Config>,
     pub member: Arc<Membership>,
+    pub duties: SlotDuties,
     pub lifecycle: Lifecycle,
     pub counters: Arc<Counters>,
     /// A permit for each partition that may be flushing.
@@ -39,7 +41,8 @@ impl TermRunner {
         is_idle: IsIdle,
     ) -> Arc<PrimaryPartition> {
         let durable = writer.view().map(|view| view.meta().clone()).unwrap_or_default();
-        let state = State::new(&self.env, &self.config, durable);
+        let duty = self.duties.watch(&self.member, &id.task);
+        let state = State::new(&self.env, &self.config, durable, duty);
         let (env, member) = (self.env.clone(), self.member.clone());
         let primary =
             Arc::new(PrimaryPartition::new(env, member, id, term, writer, work_before, state));
@@ -62,7 +65,7 @@ impl TermRunner {
             biased;
             () = primary.end_wanted.notified() => {}
             () = self.lifecycle.reached(Phase::Stopped) => {}
-            () = self.term_ended(&primary) => {}
+            () = Self::term_ended(&primary) => {}
             () = primary.writer.superseded() => {}
             error = flusher.flush_loop(&self.flushes) => {
                 tracing::warn!(partition = %primary.id, "stepped down as primary: {error}");
@@ -84,10 +87,8 @@ impl TermRunner {
         }
     }
 
-    async fn term_ended(&self, primary: &PrimaryPartition) {
-        let mut placement = self.member.placement_version();
-        while self.member.role(&primary.id.task) == Role::Primary(primary.term)
-            && placement.changed().await.is_ok()
-        {}
+    async fn term_ended(primary: &PrimaryPartition) {
+        let mut duty = primary.state().duty.clone();
+        let _ = duty.wait_for(|duty| duty.role != Role::Primary(primary.term)).await;
     }
 }

@@ -51,7 +51,7 @@ impl Sources {
             let is_usual = store.view == 0 && store.is_owners() && replica.tree.is_awake();
             sources.push(check_view(is_usual.then(|| replica.tree.view())?, store.floor).ok()?);
             replica.note_use();
-            replica.work.add(store.queries);
+            self.registry.add_work(&replica, store.queries);
         }
         Some(())
     }
@@ -70,7 +70,7 @@ impl Sources {
             true => Some(self.registry.find(read.job, store.name, read.task)?),
         };
         let replica = replica.ok_or_else(unknown_store)?;
-        replica.work.add(store.queries);
+        self.registry.add_work(&replica, store.queries);
         let at_least = store.floor.at_least;
         if store.view != 0 {
             let source = views.get(store.view, &replica.id, self.env.now())?;

@@ -59,7 +59,7 @@ impl StandbyGate {
         // While GETs queue, retries prove nothing: the primary is probably waiting for GETs too.
         let gets_no_answer = replica.cold_reads.lock().note(self.env.now(), key_hash(queries))
             && !tree.storage_gets_are_queued();
-        self.waker.note_cold_read();
+        self.waker.note_cold_read(task);
         let role = self.member.role(task);
         if is_cut_off || gets_no_answer || matches!(role, Role::Primary(_)) {
             return Ok(());

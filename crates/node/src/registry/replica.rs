@@ -20,8 +20,8 @@ pub(crate) struct Replica {
     pub tree: Tree,
     /// Rows read and written, for the planner.
     pub work: Counter,
-    /// That count and its number of runs, at the last sample that found it with a manifest.
-    sampled: Mutex<Option<(u64, u32)>>,
+    /// It is in the registry's list of those that have worked since the last sample.
+    pub(super) has_worked: AtomicBool,
     pub health: Arc<HealthTracker>,
     pub cold_reads: Mutex<ColdReads>,
     /// As a follower, whether it has ever been warm. `None` until a primary calls it.
@@ -43,13 +43,13 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub(super) fn new(id: PartitionId, tree: Tree) -> Self {
-        let (work, sampled, health, cold_reads, has_warmed_up) = Default::default();
+        let (work, has_worked, health, cold_reads, has_warmed_up) = Default::default();
         let (used, last_used, idle, primary, claiming) = Default::default();
         Self {
             id,
             tree,
             work,
-            sampled,
+            has_worked,
             health,
             cold_reads,
             has_warmed_up,
@@ -79,15 +79,6 @@ impl Replica {
     /// How long no request has named it.
     pub fn unused_for(&self, now: Instant) -> Duration {
         if self.used.load(Relaxed) { Duration::ZERO } else { now - *self.last_used.lock() }
-    }
-
-    pub fn note_sampled(&self, work: u64, runs: u32) {
-        *self.sampled.lock() = Some((work, runs));
-    }
-
-    /// Its number of runs at the last sample, unless it has worked since.
-    pub fn runs_if_quiet(&self) -> Option<u32> {
-        self.sampled.lock().filter(|(work, _)| *work == self.work.get()).map(|(_, runs)| runs)
     }
 
     pub fn is_idle(&self) -> bool {

@@ -2,7 +2,11 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::ops::Bound;
+use std::sync::atomic::{
+    AtomicUsize,
+    Ordering::{Relaxed, SeqCst},
+};
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::{Mutex, RwLock};
@@ -42,6 +46,8 @@ pub(crate) struct Registry {
     crowded_len: AtomicUsize,
     /// The sum of their [`PartitionId::long_name_bytes`].
     long_name_bytes: AtomicUsize,
+    /// Those that have worked since the last sample. Weak, so that they can be evicted.
+    worked: Mutex<Vec<Weak<Replica>>>,
     pub unknown: Mutex<UnknownPartitions>,
     pub(super) shortage: Mutex<Shortage>,
     /// A segment was refused, since there is no memory to commit its partition's list of files.
@@ -64,6 +70,7 @@ impl Registry {
             len,
             crowded_len,
             long_name_bytes,
+            worked: Mutex::default(),
             unknown,
             shortage,
             no_room_to_commit: Arc::default(),
@@ -200,7 +207,8 @@ impl Registry {
     /// for whose files it has no room.
     pub fn admit_segment(&self, replica: &Replica, records: &Records) -> Result<(), Refusal> {
         let task = &replica.id.task;
-        if self.is_overgrown() && self.shortage.lock().is_large(&task.job) {
+        let is_large = self.shortage.lock().is_large(&task.job);
+        if is_large && self.is_overgrown() {
             return Err(Refusal::new(Reason::Busy, "the node's memory is full of partitions"));
         }
         let checked = replica.tree.check_room_for_files(records);
@@ -358,13 +366,57 @@ impl Registry {
         self.jobs.read().values().flat_map(Tasks::values).flatten().cloned().collect()
     }
 
+    /// The same, of some tasks. The other replicas are not touched.
+    pub fn of_tasks(&self, is_wanted: impl Fn(&TaskId) -> bool) -> Vec<Arc<Replica>> {
+        let mut replicas = Vec::new();
+        for (job, tasks) in &*self.jobs.read() {
+            let mut task = TaskId { job: job.clone(), index: 0 };
+            for (&index, stores) in tasks {
+                task.index = index;
+                replicas.extend_from_slice(if is_wanted(&task) { stores } else { &[] });
+            }
+        }
+        replicas
+    }
+
     pub fn len(&self) -> usize {
         self.len.load(Relaxed)
     }
 
-    /// No replica comes or goes meanwhile, so `visit` must be quick.
-    pub fn for_each_job(&self, mut visit: impl FnMut(&mut dyn Iterator<Item = &Arc<Replica>>)) {
-        self.jobs.read().values().for_each(|tasks| visit(&mut tasks.values().flatten()));
+    /// Those of the tasks from `first` on, until it has `count`. Also gives the task after them, if there is one.
+    pub fn page(
+        &self,
+        first: Option<&TaskId>,
+        count: usize,
+    ) -> (Vec<Arc<Replica>>, Option<TaskId>) {
+        let (jobs, mut page) = (self.jobs.read(), Vec::new());
+        let from = first.map_or(Bound::Unbounded, |task| Bound::Included(&task.job));
+        for (job, tasks) in jobs.range::<Name, _>((from, Bound::Unbounded)) {
+            let from = first.filter(|task| task.job == *job).map_or(0, |task| task.index);
+            for (&index, stores) in tasks.range(from..) {
+                if page.len() >= count {
+                    return (page, Some(TaskId { job: job.clone(), index }));
+                }
+                page.extend_from_slice(stores);
+            }
+        }
+        (page, None)
+    }
+
+    /// Counts rows that were read or written.
+    pub fn add_work(&self, replica: &Arc<Replica>, rows: usize) {
+        replica.work.add(rows);
+        if !replica.has_worked.load(Relaxed) && !replica.has_worked.swap(true, Relaxed) {
+            self.worked.lock().push(Arc::downgrade(replica));
+        }
+    }
+
+    /// Those that have worked since the last call.
+    pub fn take_worked(&self) -> Vec<Arc<Replica>> {
+        let worked = std::mem::take(&mut *self.worked.lock());
+        let worked = Vec::from_iter(worked.iter().filter_map(Weak::upgrade));
+        worked.iter().for_each(|replica| replica.has_worked.store(false, SeqCst));
+        worked
     }
 
     pub fn primaries(&self) -> Vec<Arc<PrimaryPartition>> {

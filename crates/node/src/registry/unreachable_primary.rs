@@ -9,8 +9,6 @@ use crate::constants::{MAX_OWNER_RETRY_GAP, OWNER_CUT_OFF_AFTER};
 
 #[derive(Default)]
 pub(crate) struct ColdReads {
-    /// One has come since the primary was last probed.
-    is_new: bool,
     retries: Option<Retries>,
 }
 
@@ -31,18 +29,12 @@ impl ColdReads {
     /// Notes a read by the hash of its queries. Returns whether the owner has retried one for so long
     /// that it must be cut off. That then holds until its reads pause.
     pub fn note(&mut self, now: Instant, read_hash: u64) -> bool {
-        self.is_new = true;
         self.retries.take_if(|retries| now - retries.last > MAX_OWNER_RETRY_GAP);
         let retries = self.retries.get_or_insert(Retries { read_hash, first: now, last: now });
         if retries.read_hash == read_hash || retries.show_cut_off() {
             retries.last = now;
         }
         retries.show_cut_off()
-    }
-
-    /// Whether a read has come since the last call.
-    pub fn take_new(&mut self) -> bool {
-        std::mem::take(&mut self.is_new)
     }
 }
 

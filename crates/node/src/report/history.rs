@@ -10,7 +10,7 @@ use tidemark_env::{Env, Instant};
 use tidemark_protocol::wire::Activity;
 use tidemark_protocol::{Name, Waits};
 use tidemark_storage::{MeteredBucket, Requests};
-use tidemark_tree::JobTotals;
+use tidemark_tree::{Forest, JobTotals};
 
 use super::headroom::Headroom;
 use super::ranking::{Ranking, Scores};
@@ -91,6 +91,7 @@ impl Series {
 pub(crate) struct Sampler {
     pub env: Env,
     pub member: Arc<Membership>,
+    pub forest: Forest,
     pub registry: Arc<Registry>,
     pub meter: Arc<MeteredBucket>,
     pub history: Arc<History>,
@@ -100,46 +101,40 @@ pub(crate) struct Sampler {
 impl Sampler {
     pub async fn sample_loop(self) {
         let (env, began) = (&self.env, self.history.began);
-        let mut second = 0;
+        let (mut second, mut choice) = (0, SampleChoice::default());
         loop {
             env.sleep_until(began + Duration::from_secs(second + 1)).await;
             second = (env.now() - began).as_secs().max(second + 1);
-            self.sample(second);
+            self.sample(second, &mut choice);
         }
     }
 
-    fn sample(&self, second: u64) {
-        let mut jobs = BTreeMap::<Name, (Activity, JobTotals)>::new();
+    fn sample(&self, second: u64, choice: &mut SampleChoice) {
+        let mut worked = BTreeMap::<Name, (u64, u64)>::new();
         let (mut store_misses, mut task_waits) = (Scores::new(), Scores::new());
-        let SampleChoice { chosen, skipped } = SampleChoice::of(&self.registry, second);
-        for (replica, max_runs) in skipped {
-            let activity = Activity { max_runs, ..Activity::default() };
-            jobs.insert(replica.id.task.job.clone(), (activity, replica.tree.job_totals()));
-        }
-        for replica in chosen {
-            let work = replica.work.get();
+        for replica in choice.choose(&self.registry) {
             // A request can name any job, so only those with a manifest get a history.
             if replica.tree.view().is_none() {
                 continue;
             }
-            let job = jobs.entry(replica.id.task.job.clone());
-            let (activity, _) =
-                job.or_insert_with(|| (Activity::default(), replica.tree.job_totals()));
             let (reads, records) = replica.health.take_work(&replica.work);
+            let of_job = worked.entry(replica.id.task.job.clone()).or_default();
+            *of_job = (of_job.0 + reads, of_job.1 + records);
             let health = replica.report(&self.env, &self.member).and_then(|report| report.health);
-            let max_runs = health.map_or(0, |health| health.max_runs);
-            replica.note_sampled(work, max_runs);
-            *activity += &Activity { reads, records, max_runs, ..Activity::default() };
+            choice.note(&replica.id.task.job, health.map_or(0, |health| health.max_runs));
             if let misses @ 1.. = replica.health.take_misses(replica.tree.miss_gets()) {
                 let store = (replica.id.task.job.clone(), replica.id.store.clone());
                 *store_misses.entry(store).or_default() += misses;
             }
         }
-        let mut requests = self.meter.take_requests();
+        let (jobs, mut requests) = (choice.finish(), self.meter.take_requests());
         let (mut read_times, mut past) = (self.history.read_times.take(), self.history.past());
         past.jobs.retain(|job, _| jobs.contains_key(job));
         let mut all = Activity::default();
-        for (job, (mut activity, totals)) in jobs {
+        for (job, max_runs) in jobs {
+            let (reads, records) = worked.remove(&job).unwrap_or_default();
+            let mut activity = Activity { reads, records, max_runs, ..Activity::default() };
+            let totals = self.forest.job_totals(&job);
             let (times, slowest) = read_times.remove(&job).unwrap_or_default();
             for (task, waits) in slowest {
                 *task_waits.entry((job.clone(), task)).or_default() += waits;

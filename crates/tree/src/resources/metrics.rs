@@ -157,6 +157,10 @@ impl JobCounters {
         Some(self.0.lock().0.get(job)?.cpu().clone())
     }
 
+    pub fn job_totals(&self, job: &Name) -> JobTotals {
+        self.0.lock().0.get(job).map(|it| it.job_totals()).unwrap_or_default()
+    }
+
     /// Over all jobs.
     pub fn total(&self, counter: Counter) -> u64 {
         self.sum(counter as usize)

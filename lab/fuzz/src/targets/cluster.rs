@@ -26,7 +26,7 @@ impl Host for Busy {
         Box::pin(std::future::ready(ProbeOutcome::Refused))
     }
 
-    fn report(&self) -> Vec<TaskReport> {
+    fn report(&self, _: &dyn Fn(&TaskId) -> bool) -> Vec<TaskReport> {
         let elapsed_ms = (self.0.now() - Default::default()).as_millis() as u64;
         let report = |task: TaskId| TaskReport {
             work: elapsed_ms << task.index,
