@@ -149,7 +149,7 @@ impl Shared {
     /// Waits for a `request` to storage, which counts toward the node's delay on that `timer`.
     pub async fn timed<T>(
         &self,
-        timer: fn(&mut Review) -> &mut RequestTimer,
+        timer: impl Fn(&mut Review) -> &mut RequestTimer,
         request: impl Future<Output = T>,
     ) -> T {
         let began = self.env.now();

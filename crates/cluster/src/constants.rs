@@ -100,6 +100,8 @@ pub(crate) const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) const HEARTBEAT_NAMES: u64 = 1024;
 /// The stripes to which a member that does not watch the leases writes in each round, if none fails.
 pub(crate) const HEARTBEAT_STRIPES: usize = 2;
+/// It also writes to those that have lately kept it or a peer waiting. Each names no more than this many.
+pub(crate) const NAMED_STRIPES: usize = 2;
 /// Under way at once: as many as begin within a lease.
 pub(crate) const MAX_HEARTBEAT_ROUNDS: usize = 4;
 /// Another member's short lease never cuts an attempt at a heartbeat below this. Storage gives up sooner.

@@ -5,8 +5,8 @@
 //!
 //! A member that times others' leases writes to every stripe in each round, since it must notice an outage before it
 //! revokes anybody for that. Those are few. Each of the others writes to a few stripes in turn, and to any whose
-//! requests fail. So heartbeats grow with nodes plus stripes. But while a peer waits for storage they write to all, or
-//! that peer would take an outage of one stripe for a failure of its own.
+//! requests fail. It also writes to the few that a peer names as slow, or that peer would take an outage of one stripe
+//! for a failure of its own. So heartbeats grow with nodes plus stripes.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -61,14 +61,25 @@ pub(crate) async fn run(shared: &Shared) {
     };
     let first_in_turn = env.random() as usize % count;
     let due_stripes = &|round: u64| {
-        let is_watching = state.read().is_watching;
-        let tries_all = is_watching || shared.review.lock().peer_waits_for_storage;
+        let (is_watching, id) = {
+            let state = state.read();
+            (state.is_watching, state.id)
+        };
+        let mut review = shared.review.lock();
+        review.stripe_waits.of_lease = id.map(|id| storage.stripe_of(&id.path()) as u32);
+        let is_named = |stripe| {
+            review.named_stripes.contains(&stripe) || review.stripe_waits.slow.contains(&stripe)
+        };
         let turn = (first_in_turn + round as usize * HEARTBEAT_STRIPES) % count;
         let is_due = |&stripe: &usize| {
             let written = *written_rounds[stripe].borrow();
             let is_unproven = written == 0 || written < asked_rounds[stripe].load(Relaxed);
             let has_turn = (stripe + count - turn) % count < HEARTBEAT_STRIPES;
-            tries_all || has_turn || is_unproven || storage.is_stripe_failing(stripe)
+            is_watching
+                || has_turn
+                || is_named(stripe as u32)
+                || is_unproven
+                || storage.is_stripe_failing(stripe)
         };
         let due = Vec::from_iter((0..count).filter(is_due));
         due.iter().for_each(|&stripe| asked_rounds[stripe].store(round, Relaxed));
@@ -80,7 +91,13 @@ pub(crate) async fn run(shared: &Shared) {
     let ticks = stream::once(ready(())).chain(stream::repeat(()).then(pause));
     let round = |()| async {
         let round = newest_round.fetch_add(1, Relaxed) + 1;
-        let writes = join_all(due_stripes(round).into_iter().map(|it| until_written(it, round)));
+        let timed = |stripe| {
+            shared.timed(
+                move |review| review.stripe_waits.timer(stripe as u32),
+                until_written(stripe, round),
+            )
+        };
+        let writes = join_all(due_stripes(round).into_iter().map(timed));
         shared.timed(|review| &mut review.heartbeats, writes).await;
         let was_late = is_late(shared);
         state.write().last_heartbeat = Some(env.now());

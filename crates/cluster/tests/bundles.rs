@@ -23,7 +23,7 @@ use self::bucket::{Link, Store};
 struct Idle;
 
 impl Host for Idle {
-    fn report(&self, _: &dyn Fn(&TaskId) -> bool) -> Vec<TaskReport> {
+    fn report(&self, _: &dyn Fn(&tidemark_protocol::TaskId) -> bool) -> Vec<TaskReport> {
         Vec::new()
     }
 

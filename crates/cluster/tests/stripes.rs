@@ -220,6 +220,23 @@ async fn heartbeats_grow_with_nodes_plus_stripes_and_not_with_their_product() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_do_they_grow_with_it_while_one_stripe_is_slow_or_away() {
+    for faults in [slow(600), Faults { cut: true, ..Faults::default() }] {
+        let (mut world, links) = striped_over::<40>(None, 1, 20).await;
+        let puts = || links[0][1..].iter().map(|it| it.store.lock().requests["PUT"]).sum::<u64>();
+        let (members, before) = (world.members(), puts());
+        set_faults(&links, 0, faults);
+        world.run(15).await;
+        set_faults(&links, 0, Faults::default());
+        world.run(15).await;
+        let (per_s, usual) = ((puts() - before) / 30, 20 + 3 * 40 + 17 * 2);
+        println!("FLEET {per_s} {usual}");
+        assert!(per_s <= usual * 12 / 10, "{per_s}");
+        assert_eq!(world.members(), members);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_that_writes_to_the_stripes_in_turn_loses_its_tasks_with_any_of_them() {
     for stripe in [0, 3, 7] {
         let (mut world, links) = striped_over::<8>(None, stripe as u64, 6).await;

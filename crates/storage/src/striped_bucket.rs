@@ -83,7 +83,8 @@ impl Storage {
         self.bucket.stripe_count()
     }
 
-    pub(crate) fn stripe_of(&self, path: &str) -> usize {
+    /// The number of the bucket that has `path`.
+    pub fn stripe_of(&self, path: &str) -> usize {
         stripe_of(path, self.limiters.len())
     }
 

@@ -73,6 +73,15 @@ impl RequestTimer {
         self.waited(now).max(self.last_took)
     }
 
+    /// The same, but a request that has ended counts only once.
+    pub fn take_delay(&mut self, now: Instant) -> Duration {
+        self.waited(now).max(std::mem::take(&mut self.last_took))
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
     /// How long the oldest request that is under way has waited.
     pub fn waited(&self, now: Instant) -> Duration {
         self.waiting.first().map_or(Duration::ZERO, |&began| now - began)

@@ -12,6 +12,7 @@ mod delay;
 mod peer_uploads;
 mod probation;
 mod state;
+mod stripe_waits;
 mod trials;
 mod verdict;
 
@@ -214,9 +215,7 @@ fn judge(shared: &Shared) {
     let limits = Limits::of(shared.config.lease);
     review.judge(shared.env.now(), member, &placement.members, is_moving, limits);
     let (verdict, trouble) = (review.verdict, review.trouble());
-    let least_us = limits.slow_storage.as_micros() as u64 / 2;
-    let peer_waits = review.peers().any(|says| says.storage_peak_us >= least_us);
-    if !std::mem::replace(&mut review.peer_waits_for_storage, peer_waits) && peer_waits {
+    if review.note_named_stripes() {
         shared.beat_now.notify_one();
     }
     drop(review);

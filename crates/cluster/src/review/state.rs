@@ -11,9 +11,10 @@ use super::Limits;
 use super::delay::{RecentDelay, RequestTimer};
 use super::peer_uploads::PeerUploads;
 use super::probation::Probation;
+use super::stripe_waits::StripeWaits;
 use super::verdict::{Evidence, Witness, is_failure, is_slowness};
 use crate::constants::{
-    LOADING_SLOW_FOR_FACTOR, MAX_ADDRESS_BYTES, MAX_HEARD_PEERS, OUTLIER_FACTOR,
+    LOADING_SLOW_FOR_FACTOR, MAX_ADDRESS_BYTES, MAX_HEARD_PEERS, NAMED_STRIPES, OUTLIER_FACTOR,
 };
 use crate::placement::MemberEntry;
 
@@ -38,8 +39,9 @@ pub(crate) struct Review {
     pub(super) has_read_for: Vec<u64>,
     /// See [`Evidence::reads_fail_alone`].
     pub(super) reads_fail_alone: bool,
-    /// Storage has lately kept a peer waiting, perhaps in only one stripe.
-    pub peer_waits_for_storage: bool,
+    pub stripe_waits: StripeWaits,
+    /// The stripes that have lately kept a peer waiting.
+    pub named_stripes: BTreeSet<u32>,
     sampled: Instant,
     storage: RecentDelay,
     /// For how long storage had been too slow for a lease at the last sample, if it was.
@@ -84,6 +86,13 @@ impl Review {
         self.heard.values().map(|(_, says)| says)
     }
 
+    /// Takes in the stripes that its peers name. True if any is new.
+    pub(super) fn note_named_stripes(&mut self) -> bool {
+        let named = self.peers().flat_map(|says| &says.slow_stripes).copied().collect();
+        let before = std::mem::replace(&mut self.named_stripes, named);
+        !self.named_stripes.is_subset(&before)
+    }
+
     /// The members that have told of a trouble lately.
     pub(super) fn members_in_trouble(&self) -> BTreeSet<u64> {
         self.peers()
@@ -97,6 +106,7 @@ impl Review {
         let timers = [&self.placement_reads, &self.renewals, &self.heartbeats];
         let slowest = timers.map(|timer| timer.delay(now)).into_iter().max().unwrap_or_default();
         self.storage.add(slowest);
+        self.stripe_waits.sample(now, self.renewals.delay(now), limits.slow_storage / 2);
         let failing_for = self.storage_failing_for.map_or(slowest, |it| it + (now - self.sampled));
         self.storage_failing_for = (slowest >= limits.no_storage).then_some(failing_for);
         self.sampled = now;
@@ -139,7 +149,8 @@ impl Review {
         self.watched.entry(member).and_modify(|delay| delay.add(took));
     }
 
-    pub fn hear(&mut self, now: Instant, probe: Probe) {
+    pub fn hear(&mut self, now: Instant, mut probe: Probe) {
+        probe.slow_stripes = probe.slow_stripes.iter().take(NAMED_STRIPES).copied().collect();
         let sender = (probe.address.clone(), probe.member);
         let has_room = self.heard.len() < MAX_HEARD_PEERS || self.heard.contains_key(&sender);
         if has_room && probe.address.len() <= MAX_ADDRESS_BYTES {
@@ -165,6 +176,7 @@ impl Review {
             storage_worked_ago_us: worked.map(|at| micros(now - at)),
             file_uploads_fail: self.uploads.files_fail,
             failed_read: self.failed_read.clone(),
+            slow_stripes: self.stripe_waits.slow.clone(),
             has_read: self.has_read_for.contains(&to),
             seen_member: seen.map_or(0, |_| to),
             seen_us: seen.map_or(0, |delay| micros(delay.mean_with(waits))),
