@@ -1,12 +1,11 @@
 //! Sends a primary's manifest updates to its followers: the standby and the move target.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_env::{Backoff, Env, Instant};
-use tidemark_protocol::wire::{Follow, reply, request};
+use tidemark_protocol::wire::{Follow, Followed, reply, request};
 use tidemark_rpc::Lane;
 use tidemark_tree::ManifestUpdate;
 
@@ -34,7 +33,7 @@ impl Followers {
     /// Runs one feed for each follower that the placement names.
     pub async fn placement_loop(self: Arc<Self>) -> Infallible {
         let mut duty = self.primary.state().duty.clone();
-        let (mut feeds, mut old_followers, mut old_target) = (BTreeMap::new(), Vec::new(), None);
+        let (mut feeds, mut old_followers, mut old_target) = (Vec::new(), Vec::new(), None);
         loop {
             let (followers, target) = {
                 let duty = duty.borrow_and_update();
@@ -52,14 +51,16 @@ impl Followers {
                         && (rank > 0 || old_followers.first() == followers.first())
                         && is_target(address) == (old_target.as_ref() == Some(address))
                 };
-                feeds.retain(|address, _| stays(address));
-                self.primary.state().followers.retain(|address, _| stays(address));
+                feeds.retain(|(address, _)| stays(address));
+                self.primary.state().followers.retain(|(address, _)| stays(address));
                 if followers.first() != old_followers.first() {
                     self.give_up_on_standby(&mut self.primary.state());
                 }
                 for (address, _) in &followers {
-                    let feed = || self.clone().feed(address.clone(), is_target(address));
-                    feeds.entry(address.clone()).or_insert_with(|| self.env.spawn(feed()));
+                    if !feeds.iter().any(|(fed, _)| fed == address) {
+                        let feed = self.clone().feed(address.clone(), is_target(address));
+                        feeds.push((address.clone(), self.env.spawn(feed)));
+                    }
                 }
                 (old_followers, old_target) = (followers, target);
             }
@@ -112,19 +113,15 @@ impl Followers {
             if !latest.bytes.is_empty() {
                 let has_manifest = kept_serial.take() == Some(latest.manifest_serial);
                 let update = if has_manifest { &latest.without_manifest } else { &latest.bytes };
-                let follow = request::Body::Follow(Follow {
+                let follow = Follow {
                     partition: Some(primary.id.to_wire()),
                     manifest_update: update.clone(),
                     is_move_target,
                     last: false,
                     heat_report: heat.report(),
-                });
-                let reply = tokio::select! {
-                    biased;
-                    reply = member.call(&address, Lane::Bulk, follow, FOLLOW_TIMEOUT * 2) => reply,
-                    never = self.note_if_overdue(&address), if is_move_target => match never {},
                 };
-                let Ok(reply::Body::Followed(followed)) = reply else {
+                // Boxed, since every primary has this task, which mostly waits.
+                let Some(followed) = Box::pin(self.send(&address, follow)).await else {
                     heat.note_failure();
                     self.note_follower(&address, None, false);
                     backoff.wait(env).await;
@@ -153,6 +150,17 @@ impl Followers {
         }
     }
 
+    async fn send(&self, address: &str, follow: Follow) -> Option<Followed> {
+        let (is_move_target, follow) = (follow.is_move_target, request::Body::Follow(follow));
+        let reply = tokio::select! {
+            biased;
+            reply = self.member.call(address, Lane::Bulk, follow, FOLLOW_TIMEOUT * 2) => reply,
+            never = self.note_if_overdue(address), if is_move_target => match never {},
+        };
+        let Ok(reply::Body::Followed(followed)) = reply else { return None };
+        Some(followed)
+    }
+
     /// Whether reads would miss more on a move target that lacks this much. A drain waits for room even
     /// if nothing is being read, since it has a timeout of its own.
     fn would_cool_reads(&self, lacking_bytes: u64, last_read: &mut Instant) -> bool {
@@ -168,8 +176,8 @@ impl Followers {
     /// Runs during a request to a move target, which stops counting as caught up if it is slow.
     async fn note_if_overdue(&self, move_target: &str) -> Infallible {
         self.env.sleep(self.standby_timeout).await;
-        if let Some(follower) = self.primary.state().followers.get_mut(move_target) {
-            follower.caught_up = false;
+        for (address, follower) in &mut self.primary.state().followers {
+            follower.caught_up &= address != move_target;
         }
         std::future::pending().await
     }
@@ -181,11 +189,11 @@ impl Followers {
             let latest = self.primary.writer.manifest_update().borrow().clone();
             let loaded = Some((latest.incarnation, latest.offset));
             let follower = Follower { caught_up: true, loaded, has_tombstone: latest.dropped };
-            self.primary.state().followers.insert(address.to_owned(), follower);
+            self.primary.state().set_follower(address, follower);
             while (self.is_idle)() {
                 self.env.sleep(FOLLOW_POLL_INTERVAL).await;
             }
-            self.primary.state().followers.remove(address);
+            self.primary.state().followers.retain(|(at, _)| at != address);
         }
     }
 
@@ -196,7 +204,7 @@ impl Followers {
         let loaded = update.map(|update| (update.incarnation, update.offset));
         let has_tombstone = update.is_some_and(|update| update.dropped);
         let mut state = self.primary.state();
-        state.followers.insert(address.to_owned(), Follower { caught_up, loaded, has_tombstone });
+        state.set_follower(address, Follower { caught_up, loaded, has_tombstone });
         if rank == 0 {
             // An offset from before a drop need not be the end of any segment since.
             match update.filter(|update| update.incarnation >= state.offsets.durable().incarnation)

@@ -1,10 +1,11 @@
 //! A primary's state, which its requests and its loops share under one lock.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
+use smallvec::SmallVec;
 use tidemark_cluster::{Role, Term};
 use tidemark_env::{Env, Instant};
 use tidemark_protocol::{Epoch, Incarnation, Offset, PartitionId, Refusal, SnapshotId, wire};
@@ -66,8 +67,8 @@ pub(crate) struct State {
     /// Until then the owner is told that the partition has external readers.
     pub(super) has_readers_until: Instant,
     pub(super) duty: watch::Receiver<Duty>,
-    /// By their addresses.
-    pub followers: BTreeMap<String, Follower>,
+    /// With their addresses.
+    pub(super) followers: SmallVec<[(String, Follower); 1]>,
     pub ended: bool,
     /// The term has ended with a release, and the move target has yet to load the last manifest.
     pub(super) hands_over: bool,
@@ -108,9 +109,20 @@ impl State {
             stalled_until: Instant::default(),
             has_readers_until: Instant::default(),
             duty,
-            followers: BTreeMap::new(),
+            followers: SmallVec::new(),
             ended: false,
             hands_over: false,
+        }
+    }
+
+    pub fn follower(&self, address: &str) -> Option<Follower> {
+        self.followers.iter().find(|(at, _)| at == address).map(|&(_, follower)| follower)
+    }
+
+    pub(super) fn set_follower(&mut self, address: &str, follower: Follower) {
+        match self.followers.iter_mut().find(|(at, _)| at == address) {
+            Some((_, known)) => *known = follower,
+            None => self.followers.push((address.to_owned(), follower)),
         }
     }
 
@@ -280,7 +292,7 @@ impl PrimaryPartition {
     /// Whether the partition is dropped, and a follower may not have heard so.
     pub fn has_untold_followers(&self) -> bool {
         let (followers, state) = (self.member.followers(&self.id.task), self.state());
-        let is_told = |address| state.followers.get(address).is_some_and(|it| it.has_tombstone);
+        let is_told = |address: &String| state.follower(address).is_some_and(|it| it.has_tombstone);
         state.offsets.durable().dropped && !followers.iter().all(is_told)
     }
 

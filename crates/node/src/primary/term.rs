@@ -82,7 +82,8 @@ impl TermRunner {
             tokio::select! {
                 biased;
                 () = self.lifecycle.reached(Phase::Stopped) => {}
-                () = hand_over(&self.env, &self.member, &primary, &move_target) => {}
+                // Boxed, to keep this rare path out of every primary's task.
+                () = Box::pin(hand_over(&self.env, &self.member, &primary, &move_target)) => {}
             }
         }
     }

@@ -110,7 +110,7 @@ impl HealthTracker {
             let state = primary.state();
             let is_cold = standby
                 .as_ref()
-                .is_some_and(|at| state.followers.get(at).is_none_or(|it| !it.caught_up));
+                .is_some_and(|at| state.follower(at).is_none_or(|it| !it.caught_up));
             let (applied, durable) = (state.offsets.applied(), state.offsets.durable());
             let stream_time = applied.settings.expires().then_some(applied.stream_time);
             let is_flushing = state.schedule.is_flushing();

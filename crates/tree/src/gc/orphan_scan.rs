@@ -86,7 +86,7 @@ pub async fn scan_for_orphans(manifest: &Arc<ManifestWriter>) -> bool {
         manifest.missing.update(&listed, unlisted(before.ssts(), &listed)).await;
         let mut hot_parts = before.hot_set.iter().flat_map(|it| &it.parts).map(|part| part.id());
         if let Some(missing) = hot_parts.find(|id| !listed.contains(id)) {
-            io.stats.lost_hot_part.send_replace(Some(missing));
+            io.stats.lost_hot_part.replace(Some(missing));
         }
         let delete = |version: &Version| {
             delete_orphans(version, &listed);

@@ -7,14 +7,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_env::{Pool, Prefetches, Spawned};
 use tidemark_protocol::Generation;
-use tokio::sync::watch;
 
 use super::decoding::Decoding;
 use super::stored::load_manifest;
 use crate::constants::FEW_FILES_BYTES;
 use crate::error::Error;
 use crate::format::{Manifest, SstId};
-use crate::resources::{Charge, FileListCharge, Need, Priority, WeakRegistry};
+use crate::resources::{Charge, FileListCharge, Need, Priority, Watched, WeakRegistry};
 use crate::row_cache::{RowCache, RowCaches, SuperVersion, catch_up_loop};
 use crate::sst::{PartitionIo, Sst};
 use crate::version::Version;
@@ -30,7 +29,7 @@ pub struct VersionSet {
     serial: u64,
     current: ArcSwapOption<SuperVersion>,
     /// The row cache of the current history.
-    rows: watch::Sender<Arc<RowCache>>,
+    rows: Watched<Arc<RowCache>>,
     row_caches: Arc<RowCaches>,
     /// Held while `current` or `rows` changes.
     state: Mutex<State>,
@@ -55,7 +54,7 @@ impl VersionSet {
         row_caches: &Arc<RowCaches>,
         registry: &Arc<VersionSets>,
     ) -> Arc<Self> {
-        let rows = watch::Sender::new(new_row_cache(&io, row_caches));
+        let rows = Watched::new(new_row_cache(&io, row_caches));
         let serial = io.resources.memory.serial();
         let file_list = io.resources.file_lists.charge(&io.paths.partition.task.job, 0).into();
         registry.get_or_insert(serial, || Self {
@@ -96,9 +95,9 @@ impl VersionSet {
     }
 
     /// Completes once the replica is in another history than that of `version`.
-    pub fn left_history_of(&self, version: &SuperVersion) -> impl Future<Output = ()> + use<> {
-        let (mut rows, own) = (self.rows.subscribe(), version.rows.clone());
-        async move { _ = rows.wait_for(|rows| !Arc::ptr_eq(rows, &own)).await }
+    pub fn left_history_of(&self, version: &SuperVersion) -> impl Future<Output = ()> + use<'_> {
+        let own = version.rows.clone();
+        self.rows.wait_for(move |rows| !Arc::ptr_eq(rows, &own))
     }
 
     /// Whether one of the `listed` files is of a generation above `own`. If so, later claims go past it.
@@ -191,7 +190,7 @@ impl VersionSet {
             let partition = &self.io.paths.partition;
             tracing::info!(%partition, "the manifest does not follow the last one; dropping the cached rows");
             state.catch_up = None;
-            self.rows.send_replace(new_row_cache(&self.io, &self.row_caches));
+            self.rows.replace(new_row_cache(&self.io, &self.row_caches));
             version.objects().for_each(|file| file.set_obsolete(false));
         }
         (self.install(version), true)

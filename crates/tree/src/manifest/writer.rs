@@ -14,7 +14,6 @@ use bytes::Bytes;
 use tidemark_bundle::Claim;
 use tidemark_env::Env;
 use tidemark_protocol::Generation;
-use tokio::sync::watch;
 
 use super::claim::{Claimed, stage};
 use super::missing_files::MissingFiles;
@@ -24,6 +23,7 @@ use super::version_set::VersionSet;
 use crate::constants::{COMMIT_COPIES_PART, SMALL_UPDATE_BYTES};
 use crate::error::Error;
 use crate::format::{Manifest, NamesFiles, SstId, SstMeta, live_files};
+use crate::resources::Watched;
 use crate::row_cache::SuperVersion;
 use crate::sst::{PartitionIo, Sst};
 use crate::version::Version;
@@ -44,7 +44,7 @@ pub struct ManifestWriter {
     is_retiring: AtomicBool,
     pub missing: MissingFiles,
     pub updates: Arc<UpdateFeed>,
-    superseded: watch::Sender<bool>,
+    superseded: Watched<bool>,
     on_commit: OnCommit,
 }
 
@@ -63,7 +63,7 @@ impl ManifestWriter {
             is_retiring: AtomicBool::default(),
             missing,
             updates: UpdateFeed::new(),
-            superseded: watch::Sender::default(),
+            superseded: Watched::default(),
             on_commit,
         });
         if let Some(bytes) = bytes {
@@ -212,17 +212,16 @@ impl ManifestWriter {
 
     /// Completes once it has lost the manifest, or the replica has met one of another history.
     pub async fn superseded(&self) {
-        let mut lost = self.superseded.subscribe();
         let restored = self.versions.left_history_of(&self.version());
         tokio::select! {
             biased;
-            _ = lost.wait_for(|&superseded| superseded) => {}
+            () = self.superseded.wait_for(|&superseded| superseded) => {}
             () = restored => {}
         }
     }
 
     fn give_up(&self) -> Error {
-        self.superseded.send_replace(true);
+        self.superseded.replace(true);
         Error::Superseded
     }
 

@@ -23,6 +23,7 @@ mod partition_stats;
 mod read_memory;
 mod skipped_tombstones;
 mod spill_space;
+mod watched;
 mod weak_registry;
 
 use std::sync::{Arc, OnceLock};
@@ -62,6 +63,7 @@ pub use self::read_memory::ReadMemory;
 use self::read_memory::ReadPool;
 pub(crate) use self::read_memory::{Allowance, Loan};
 use self::spill_space::SpillSpace;
+pub(crate) use self::watched::Watched;
 pub(crate) use self::weak_registry::WeakRegistry;
 use crate::config::Config;
 use crate::constants::{

@@ -11,13 +11,15 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use tidemark_env::{Env, Pool};
 use tidemark_protocol::TaskId;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::Semaphore;
 
 use super::fill_budget::FillBudget;
 use super::plan::{Part, Urgency};
 use crate::constants::MIN_LOADS_IN_FLIGHT;
 use crate::error::Error;
-use crate::resources::{BufferLimit, Class, Counter, GaugeGuard, Grant, Priority, Resources};
+use crate::resources::{
+    BufferLimit, Class, Counter, GaugeGuard, Grant, Priority, Resources, Watched,
+};
 use crate::sst::{Chunks, Sst};
 
 /// A lane has at most this part of a second's GET rate under way. More would only hold memory while
@@ -67,7 +69,7 @@ impl Backlog {
     }
 }
 
-pub type SharedBacklog = Arc<watch::Sender<Backlog>>;
+pub type SharedBacklog = Arc<Watched<Backlog>>;
 
 pub struct Lane {
     env: Env,
@@ -148,7 +150,7 @@ impl Lane {
         loads: VecDeque<QueuedLoad>,
     ) {
         let mut joins = false;
-        backlog.send_modify(|backlog| {
+        backlog.modify(|backlog| {
             joins = !loads.is_empty() && !std::mem::replace(&mut backlog.is_queued, true);
             backlog.waiting = loads;
         });
@@ -161,7 +163,7 @@ impl Lane {
         while let Some(backlog) = self.next_backlog() {
             self.give_turn(&backlog).await;
             let mut is_unfinished = false;
-            backlog.send_modify(|backlog| {
+            backlog.modify(|backlog| {
                 is_unfinished = !backlog.waiting.is_empty();
                 backlog.is_queued = is_unfinished;
             });
@@ -182,7 +184,7 @@ impl Lane {
         let most_loads = TURN_BACKLOGS * backlog.borrow().waiting.len();
         for _ in 0..most_loads {
             let mut next = None;
-            backlog.send_modify(|backlog| {
+            backlog.modify(|backlog| {
                 next = backlog.waiting.pop_front();
                 backlog.running += usize::from(next.is_some());
             });
@@ -283,6 +285,6 @@ struct Running(SharedBacklog);
 
 impl Drop for Running {
     fn drop(&mut self) {
-        self.0.send_modify(|backlog| backlog.running -= 1);
+        self.0.modify(|backlog| backlog.running -= 1);
     }
 }

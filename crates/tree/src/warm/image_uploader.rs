@@ -91,20 +91,18 @@ impl ImageUploader {
 
 /// Otherwise an idle partition would name the lost files for ever.
 async fn drop_lost_loop(manifest: &ManifestWriter) -> Result<(), Error> {
-    let mut lost_part = manifest.io.stats.lost_hot_part.subscribe();
+    let lost_part = &manifest.io.stats.lost_hot_part;
     loop {
-        let lost = *lost_part.borrow_and_update();
+        lost_part.wait_for(Option::is_some).await;
+        let lost = lost_part.replace(None);
         let change = |base: &Version| {
             let parts = &base.hot_set.as_ref()?.parts;
             let object = &parts.iter().find(|part| Some(part.meta.id()) == lost)?.path;
             tracing::info!(object, "dropping an image that is corrupt or missing");
             Some(Version { hot_set: None, ..base.next(base.meta.clone(), base.runs.clone()) })
         };
-        if lost.is_some() {
-            // Boxed, to keep this rare path out of every primary's task.
-            Box::pin(manifest.commit(change)).await?;
-        }
-        lost_part.changed().await.expect("the manifest's writer keeps the sender alive");
+        // Boxed, to keep this rare path out of every primary's task.
+        Box::pin(manifest.commit(change)).await?;
     }
 }
 
