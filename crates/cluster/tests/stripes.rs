@@ -230,7 +230,6 @@ async fn nor_do_they_grow_with_it_while_one_stripe_is_slow_or_away() {
         set_faults(&links, 0, Faults::default());
         world.run(15).await;
         let (per_s, usual) = ((puts() - before) / 30, 20 + 3 * 40 + 17 * 2);
-        println!("FLEET {per_s} {usual}");
         assert!(per_s <= usual * 12 / 10, "{per_s}");
         assert_eq!(world.members(), members);
     }

@@ -47,12 +47,12 @@ pub(crate) enum IfBusy {
 }
 
 /// What a request does after its backoff, while many others doubt the same primary.
-#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Retry {
     /// A caller waits, or the standby may answer.
     AtOnce,
-    /// Only when its turn has come, or that node has served another.
-    InTurn,
+    /// Only when its turn has come, or that node has served another. Unless the task has left the primary of
+    /// this route, by which it was sent.
+    InTurn(Arc<Route>),
 }
 
 pub(crate) struct Router {
@@ -310,11 +310,14 @@ impl Router {
         let primary = self.route().primary.clone();
         let must_ask = match primary {
             _ if !may_have_moved => false,
+            Some(primary) if matches!(&retry, Retry::InTurn(sent) if !sent.is_primary(&primary)) => {
+                false
+            }
             Some(primary) => tokio::select! {
                 biased;
                 () = self.until_turn(&primary) => true,
                 () = primary.served.notified() => false,
-                () = ready(()), if retry == Retry::AtOnce => false,
+                () = ready(()), if matches!(retry, Retry::AtOnce) => false,
             },
             None => true,
         };

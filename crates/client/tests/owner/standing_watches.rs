@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tidemark_client::{StoreSpec, Task, TaskId};
 use tidemark_protocol::wire::{self, reply, request::Body};
+use tidemark_protocol::{Reason, Refusal};
 
 use crate::log::Log;
 use crate::nodes::{Cue, FIRST, Rows, SECOND};
@@ -100,4 +101,44 @@ async fn tasks_whose_segments_get_no_answer_take_turns_to_ask_and_all_follow_a_t
         _ => None,
     });
     assert_eq!(BTreeSet::from_iter(resent).len(), tasks.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn tasks_whose_segments_are_refused_take_turns_to_send_them_and_all_go_on_together() {
+    let (world, mut tasks) = watching().await;
+    let refusal = reply::Body::Refusal(Refusal::new(Reason::Unavailable, "not yet"));
+    world.nodes.script(move |_, body| match body {
+        Body::Append(_) => Cue::Reply(refusal.clone()),
+        _ => Cue::Serve,
+    });
+    for task in &mut tasks {
+        save(task, "k", "w").await;
+    }
+    world.env.sleep(Duration::from_secs(4)).await;
+    let take_segments = || {
+        let requests = std::mem::take(&mut world.nodes.state.lock().requests).into_iter();
+        Vec::from_iter(
+            requests.filter_map(|(_, body)| Some(body.segment()?.partition.as_ref()?.task)),
+        )
+    };
+    take_segments();
+    world.env.sleep(Duration::from_secs(4)).await;
+    // Each by itself would send eight times or more.
+    let sent = take_segments().len();
+    assert!(sent < 4 * TASKS as usize, "{sent}");
+    world.nodes.script(|_, body| match body {
+        Body::Append(it) => Cue::Reply(reply::Body::Progress(wire::Progress {
+            applied: it.end,
+            ..Default::default()
+        })),
+        _ => {
+            if is_watch(body) {
+                Cue::Ignore
+            } else {
+                Cue::Serve
+            }
+        }
+    });
+    world.env.sleep(Duration::from_millis(600)).await;
+    assert_eq!(BTreeSet::from_iter(take_segments()).len(), tasks.len());
 }

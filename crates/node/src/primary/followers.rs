@@ -33,12 +33,13 @@ impl Followers {
     /// Runs one feed for each follower that the placement names.
     pub async fn placement_loop(self: Arc<Self>) -> Infallible {
         let mut duty = self.primary.state().duty.clone();
-        let (mut feeds, mut old_followers, mut old_target) = (Vec::new(), Vec::new(), None);
+        let mut feeds = Vec::new();
         loop {
             let (followers, target) = {
                 let duty = duty.borrow_and_update();
                 (duty.followers.clone(), duty.move_target.clone())
             };
+            let (old_followers, old_target) = self.primary.state().fed.clone();
             if followers != old_followers || target != old_target {
                 // A feed restarts when its follower changes roles, or has restarted. A new move target may
                 // have more to load, and a new standby of an idle partition would never count as caught up.
@@ -62,7 +63,7 @@ impl Followers {
                         feeds.push((address.clone(), self.env.spawn(feed)));
                     }
                 }
-                (old_followers, old_target) = (followers, target);
+                self.primary.state().fed = (followers, target);
             }
             tokio::select! {
                 biased;
@@ -98,7 +99,7 @@ impl Followers {
 
     /// Sends the latest manifest whenever it changes, and polls a follower that is still warming.
     async fn feed(self: Arc<Self>, address: String, is_move_target: bool) {
-        let Self { env, member, primary, .. } = &*self;
+        let Self { env, primary, .. } = &*self;
         self.wait_while_idle(&address).await;
         if is_move_target {
             primary.writer.save_hot_set().await;

@@ -67,6 +67,8 @@ pub(crate) struct State {
     /// Until then the owner is told that the partition has external readers.
     pub(super) has_readers_until: Instant,
     pub(super) duty: watch::Receiver<Duty>,
+    /// The followers and the move target of the duty that it has last acted on.
+    pub(super) fed: (Vec<(String, u64)>, Option<String>),
     /// With their addresses.
     pub(super) followers: SmallVec<[(String, Follower); 1]>,
     pub ended: bool,
@@ -109,6 +111,7 @@ impl State {
             stalled_until: Instant::default(),
             has_readers_until: Instant::default(),
             duty,
+            fed: Default::default(),
             followers: SmallVec::new(),
             ended: false,
             hands_over: false,
@@ -300,7 +303,13 @@ impl PrimaryPartition {
     pub fn ready_followers(&self) -> Option<Vec<String>> {
         // From the placement, since the term's own task may not have seen the release yet.
         let is_released = self.member.role(&self.id.task) != Role::Primary(self.term);
+        let due =
+            (self.member.follower_members(&self.id.task), self.member.move_target(&self.id.task));
         let state = self.state();
+        // Nor a new move. What a follower has said as the standby does not hold for it as the target.
+        if !is_released && !state.ended && state.fed != due {
+            return Some(Vec::new());
+        }
         let durable = state.offsets.durable();
         let least = is_released.then_some((durable.incarnation, durable.offset));
         let ready = state.followers.iter().filter(|(_, it)| it.caught_up && it.loaded >= least);
