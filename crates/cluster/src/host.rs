@@ -63,7 +63,7 @@ pub struct Room {
 #[derive(Clone, Debug, PartialEq)]
 pub enum ProbeOutcome {
     /// The reply of [`Member::answer_probe`](crate::Member::answer_probe).
-    Answered(Probe),
+    Answered(Box<Probe>),
     /// A node of this cluster has refused it, which shows only that it can be reached.
     Refused,
     /// Some node does not accept this one's token.

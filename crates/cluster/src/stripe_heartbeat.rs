@@ -8,6 +8,7 @@
 //! requests fail. It also writes to the few that a peer names as slow, or that peer would take an outage of one stripe
 //! for a failure of its own. So heartbeats grow with nodes plus stripes.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -61,15 +62,7 @@ pub(crate) async fn run(shared: &Shared) {
     };
     let first_in_turn = env.random() as usize % count;
     let due_stripes = &|round: u64| {
-        let (is_watching, id) = {
-            let state = state.read();
-            (state.is_watching, state.id)
-        };
-        let mut review = shared.review.lock();
-        review.stripe_waits.of_lease = id.map(|id| storage.stripe_of(&id.path()) as u32);
-        let is_named = |stripe| {
-            review.named_stripes.contains(&stripe) || review.stripe_waits.slow.contains(&stripe)
-        };
+        let (is_watching, slow) = (state.read().is_watching, slow_stripes(shared));
         let turn = (first_in_turn + round as usize * HEARTBEAT_STRIPES) % count;
         let is_due = |&stripe: &usize| {
             let written = *written_rounds[stripe].borrow();
@@ -77,7 +70,7 @@ pub(crate) async fn run(shared: &Shared) {
             let has_turn = (stripe + count - turn) % count < HEARTBEAT_STRIPES;
             is_watching
                 || has_turn
-                || is_named(stripe as u32)
+                || slow.contains(&(stripe as u32))
                 || is_unproven
                 || storage.is_stripe_failing(stripe)
         };
@@ -106,6 +99,14 @@ pub(crate) async fn run(shared: &Shared) {
         }
     };
     ticks.for_each_concurrent(MAX_HEARTBEAT_ROUNDS, round).await;
+}
+
+/// Those that have lately kept this node or a peer waiting.
+fn slow_stripes(shared: &Shared) -> BTreeSet<u32> {
+    let id = shared.state.read().id;
+    let mut review = shared.review.lock();
+    review.stripe_waits.of_lease = id.map(|id| shared.storage.stripe_of(&id.path()) as u32);
+    review.named_stripes.iter().chain(&review.stripe_waits.slow).copied().collect()
 }
 
 /// Whether some stripe has missed a heartbeat, or has yet to take its first.

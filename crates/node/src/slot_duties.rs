@@ -19,9 +19,12 @@ pub(crate) struct Duty {
     pub since: u64,
 }
 
-/// By slot, with one of its tasks.
+/// One of a slot's tasks, by which the placement is asked, and its duty.
+type Watched = (TaskId, watch::Sender<Duty>);
+
+/// By slot.
 #[derive(Default)]
-pub(crate) struct SlotDuties(Mutex<BTreeMap<Option<u32>, (TaskId, watch::Sender<Duty>)>>);
+pub(crate) struct SlotDuties(Mutex<BTreeMap<Option<u32>, Watched>>);
 
 impl SlotDuties {
     /// That of the task's slot, as of this call and from then on.

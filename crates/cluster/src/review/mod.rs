@@ -192,7 +192,7 @@ async fn probe(shared: &Shared, host: &dyn Host, peer: MemberEntry) {
         // Another node may have been given the same address.
         ProbeOutcome::Answered(reply) if reply.member == member => {
             let took = (now - sent).saturating_sub(Duration::from_micros(reply.read_us));
-            review.note_reply(now, reply);
+            review.note_reply(now, *reply);
             took
         }
         ProbeOutcome::Refused => now - sent,

@@ -79,7 +79,7 @@ impl Network {
             None => ProbeOutcome::Unanswered,
             Some(_) if receiver.is_old => ProbeOutcome::Refused,
             Some(member) => {
-                ProbeOutcome::Answered(member.answer_probe(probe, Some(receiver.disk_delay)))
+                ProbeOutcome::Answered(member.answer_probe(probe, Some(receiver.disk_delay)).into())
             }
         }
     }
