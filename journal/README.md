@@ -200,6 +200,7 @@ either what was chosen or a target that was missed.
 | [migration](migration.md) | How do buckets of formats 1 to 3 come to bundles? | By one restart of all nodes. Each slot's first primary freezes its old manifests, and commits them. |
 | [cluster-id](cluster-id.md) | How is a cluster told from one on a copy of its bucket, and from its successor? | By an id that a new founder draws. Clients take a new one only from a seed. |
 | [bundles](bundles.md) | How can requests and recoveries follow nodes, and not partitions? | A node commits immutable, numbered bundles, and then looks for its seal. 40,960 partitions then cost $461 a month in requests, and not $37,000. |
+| [the-log-of-placements](the-log-of-placements.md) | How can an old copy of `cluster/` undo no commit? | Each placement is first created, if absent, in a log outside that folder. So two histories collide. |
 | [damaged-bundles](damaged-bundles.md) | What happens when a bundle loses one copy, or both? | A scrub treats it as a wasteful one. With no copy left, an operator gives up only the partitions that it may have changed. |
 | [a-fleet](a-fleet.md) | Where do the targets for thousands of jobs stand, and what stopped their opens? | Waiting tasks asked for routes without bound. Requests and opens now meet their targets; recoveries, CPU and memory do not. |
 | [standing-watches](standing-watches.md) | What do many quiet partitions cost a node? | Watches stand for 30 s with one lookout for each node, and samples follow work. That is 19% less CPU, and flushes are most of the rest. |
@@ -245,7 +246,7 @@ either what was chosen or a target that was missed.
 | [promise-check](promise-check.md) | Do they hold after the review's fixes, in upgrades and on a slow link? | All 98 runs of the fifth check held, where earlier checks had found bugs. Known issues break some promises, and some were not checked. |
 | [check-of-format-4](check-of-format-4.md) | Do they hold with families, images and write-back, and are the changed tests as strict? | It lists each verdict and each run, and what was not checked. |
 | [check-of-the-migration](check-of-the-migration.md) | Do they hold on bundles, through the migration and in a split? | No recorded run broke one. Reading found a split that repeated input and a node that kept its tasks, both mended, and two double losses that cost more than before. |
-| [the-last-check-of-bundles](the-last-check-of-bundles.md) | Do they hold after the last changes, and do the earlier bugs' scripts and the mutants still tell? | An old copy of `cluster/` under a sleeping node undid commits, which is still open. No other run broke one, 105 scripts pass, and no mutant that was run survived. |
+| [the-last-check-of-bundles](the-last-check-of-bundles.md) | Do they hold after the last changes, and do the earlier bugs' scripts and the mutants still tell? | An old copy of `cluster/` under a sleeping node undid commits, which [a log of placements](the-log-of-placements.md) has since ended. No other run broke one, 105 scripts pass, and no mutant that was run survived. |
 | [simulation](simulation.md) | Do they hold in histories too rare for that, and can the checks fail? | It found stray files and false alarms, and no wrong answer. It catches each of nine broken rules. |
 | [fuzzing](fuzzing.md) | What did bad bytes find? | Panics and large allocations behind good checksums, and no wrong row. |
 | [regressions](regressions.md) | What keeps a past bug from coming back, when seeds go stale? | A directed test for each, and a patch that shows that it can fail. |

@@ -74,7 +74,7 @@ Then it commits them in a bundle. A kill at any point leaves either a frozen man
 
 ## The rules
 
-`lab/bundles/src/rules.rs` has all 32, each in a sentence. These are the ones that are easy to miss.
+`lab/bundles/src/rules.rs` has all 33, each in a sentence. These are the ones that are easy to miss.
 
 | rule | without it |
 | --- | --- |
@@ -92,7 +92,7 @@ Then it commits them in a bundle. A kill at any point leaves either a frozen man
 ## The model
 
 `lab/bundles` is a model for [Stateright](https://www.stateright.rs), with three members and no clocks. In every state it asks what a successor would find:
-every confirmed commit, and all runs of the rows and of the snapshot. One test runs ten scenarios to their ends. Another drops each rule in turn, and requires a broken promise.
+every confirmed commit, and all runs of the rows and of the snapshot. One test runs eleven scenarios to their ends. Another drops each rule in turn, and requires a broken promise.
 
 ```
 cd lab/bundles
@@ -110,6 +110,7 @@ cargo run --release --example explore -- 1 0 lost   # one more commit, in the sc
 | two objects are corrupt | 3 | 1 | 474,913 |
 | a founder meets two corrupt objects | 3 | 2 | 3,500,626 |
 | the placement is lost | 3 | 3 | 333,348 |
+| an old placement is put back | 2 | 3 | 583,319 |
 | slow deletes and old copies | 3 | 2 | 2,208,316 |
 | migration | 3 | 2 | 387,410 |
 | all changes, two slots and a fault | 2 | 1 | 802,107 |
@@ -162,7 +163,7 @@ Its oracle calls a bundle *decided* once both copies have landed while there was
 | A bundle was never deleted. | A former primary's idle replica kept its handles. This was reasoned, and the seeds passed afterwards. It is probably also why seed 19000000000003 failed once in CI, which could not be replayed. | A slot that leaves takes its pins along. |
 | A sealed member stayed in the placement. | Nodes that start together each try to found the cluster, and the losers seal the winner's members. | An idle member looks for its seal once a minute. |
 | **A cluster went on from an old copy of its placement and leases,** after a later one had been founded and had stopped. Seed 135 gave out a lower term. | One of its nodes had been frozen all the while, so nobody founded a cluster, and nobody had seen the later placement. The model assumes that an old copy is noticed. | A node whose lease has lapsed looks for its seal before it plans or takes the lease up again. One that has a new name looks for that of its last, or else of the senior member. If there is one, it founds a cluster. Our first fix looked only for the senior's, and missed a node that its own cluster had removed. **Two cases can still get past, by reading:** a planner that freezes between that look and its swap, and a node that was never removed, since all others stopped within a lease of its freeze and just after a move. The model has none of this. |
-| **A node that has missed only a move goes on from such a copy. This is open, as the known issue O12.** | Nobody has sealed it. Our first guess was to read the bundles' terms after a lapse. The test still failed: the node had been cut off for less than its lease. | Not mended. [A patch](alternatives/terms-before-planning.patch) has every new planner read all heads first. It passes the test and three recorded runs, but fails four fault tests: a planner whose listings hang neither admits nor removes a node, a stuttering node keeps its tasks too long, and 1,000 nodes make too many listings. Next to try: let each successor check the terms of the heads that it reads anyway, and of the members that left with its source. |
+| **A node that has missed only a move goes on from such a copy. This was the known issue O12.** | Nobody has sealed it. Our first guess was to read the bundles' terms after a lapse. The test still failed: the node had been cut off for less than its lease. | [A log of placements](the-log-of-placements.md), which also replaced the planner's look for seals in the row above. Before that, [a patch](alternatives/terms-before-planning.patch) has every new planner read all heads first. It passes the test and three recorded runs, but fails four fault tests: a planner whose listings hang neither admits nor removes a node, a stuttering node keeps its tasks too long, and 1,000 nodes make too many listings. |
 | Seed 6000000000018 said that a bundle stays. | The oracle's fault. A clone had stopped after one small file, and a primary keeps a stopped copy for five minutes. The oracle waited for that only if the copy had left an object. We first suspected a leaked handle. | It waits for a stopped copy's pieces too. In that seed the bundle then went at second 381. Any garbage bundle now has 330 s more in seeds with backups. |
 | A seed did not repeat. | Several futures of one task waited on a `watch`. | `Notify`. |
 

@@ -44,6 +44,7 @@ A founder reads every member's head for its terms. So one head with two corrupt 
 
 The placement may be an old copy. So it counts only if it has a cluster's id, no head or name shows a later version, and one of three things covers the lost head: the member had left by that placement,
 its lease reported that bundle, or the bundle before can be read. Otherwise the founder waits, as before. One case gets past that: old copies of both the placement and the leases, and a doubly corrupt head that is the only trace of any move since.
+[The log of placements](the-log-of-placements.md) has since replaced those conditions, and closed that case.
 
 The model has the rule, and a tenth scenario of 3.5 million states, with a placement that is either the last or lost. It does not model how an old copy is told from the last.
 Writing it showed a gap in `give-up-bundle`: a slot that only the lost head had claimed, and whose sources had let go of it, was not listed. That was found by reading, and has no test.

@@ -4,7 +4,7 @@ A tester who wrote none of the product read the changes since 399d28e0 as they l
 [promises](promises.md) has the list, whose lines this check did not renew, and [an earlier check](check-of-format-4.md) the method.
 All ran on debug builds, on five to thirteen cores of a machine whose load was 50 to 360. So the loads are light, and no time here is a figure of speed.
 
-**The result.** It reproduced one loss on the frozen code, c0b5f39c. **That loss is still open, as the known issue O12.** Three recorded runs on a fix found no violation, but [that fix](alternatives/terms-before-planning.patch) then failed four fault tests, and did not land. So the product is that of c0b5f39c. No other run broke a promise.
+**The result.** It reproduced one loss on the frozen code, c0b5f39c. **That loss was the known issue O12,** until [the log of placements](the-log-of-placements.md) ended it. Three recorded runs on a fix found no violation, but [that fix](alternatives/terms-before-planning.patch) then failed four fault tests, and did not land. So the product is that of c0b5f39c. No other run broke a promise.
 105 of the 110 scripts pass, and five were not run. 57 of the 104 mutants were run, with all those of bundles and images, and none survived.
 
 ## The loss

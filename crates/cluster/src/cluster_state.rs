@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tidemark_bundle::Bundles;
 use tidemark_env::{Env, Instant};
 use tidemark_protocol::wire::Trouble;
-use tidemark_storage::{Object, Storage, Tag};
+use tidemark_storage::{Object, Storage, Swap, Tag};
 use tokio::sync::{Notify, watch};
 
 use crate::Config;
@@ -95,8 +96,6 @@ pub(crate) struct ClusterState {
     pub left: bool,
     /// The placement in storage was corrupt or missing when it was last read.
     pub is_lost: bool,
-    /// The last of its ids that a placement has had.
-    pub last_admitted: Option<MemberId>,
 }
 
 impl ClusterState {
@@ -122,7 +121,7 @@ impl Shared {
         let joining_since = state.joining_since.unwrap_or_else(|| self.env.now());
         state.joining_since = member.is_none().then_some(joining_since);
         if member.is_some() {
-            (state.longest_lease, state.last_admitted) = (Duration::ZERO, state.id);
+            state.longest_lease = Duration::ZERO;
             state.cluster = Some(state.placement.cluster);
             self.cluster.0.store(state.placement.cluster, Relaxed);
         }
@@ -185,7 +184,7 @@ impl Shared {
         // The node joins all the same, so that its lease tells a reset which version to pass.
         let went_back = placement.version < seen;
         if went_back {
-            self.report_loss(&format!("the placement has gone back to an older version; {REPAIR}"));
+            self.report_loss("the placement has gone back to an older version");
         }
         self.update(|state| {
             state.is_lost = went_back;
@@ -223,6 +222,15 @@ impl Shared {
                 self.state.write().is_lost = false;
                 true
             }
+        }
+    }
+
+    /// Compare-and-swap. Returns the object as it is afterwards, whoever won.
+    pub async fn swap(&self, path: &str, expected: Option<&Tag>, bytes: Bytes) -> Option<Object> {
+        let swap = || self.storage.swap(path, expected, bytes.clone());
+        match retry_until_available(&self.env, self.config.lease, swap).await {
+            Swap::Won(tag) => Some(Object { bytes, tag }),
+            Swap::Lost(found) => found,
         }
     }
 

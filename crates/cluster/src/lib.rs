@@ -9,6 +9,7 @@
 //!
 //! A slot gets a new primary only once the old one has released it or its lease is revoked. Neither
 //! can be undone, and the placement changes only by compare-and-swap, so two planners do no harm.
+//! Each placement is first appended to the `placement_log`, so no planner goes on from an old copy either.
 //!
 //! A node that restarts, or whose lease is revoked, joins as a new *member*. The placement lists
 //! members in the order of their admission, the most *senior* first, and slots name them by index.
@@ -39,6 +40,7 @@ mod member;
 mod overlapping_retry;
 mod packed_slots;
 mod placement;
+mod placement_log;
 mod placement_reset;
 mod plan;
 mod planner;
@@ -52,5 +54,6 @@ mod windowed_mean;
 pub use crate::cluster_state::ClusterId;
 pub use crate::host::{Host, NODE_CAPACITY, ProbeOutcome, Role, Room, TaskReport, Term};
 pub use crate::member::{Config, Member};
+pub use crate::placement_log::PLACEMENTS;
 pub use crate::placement_reset::{Loss, Stored, examine_placement, stored_roster};
 pub use crate::upgrade::end_old_cluster;

@@ -52,6 +52,12 @@ pub(crate) struct Placement {
     /// Stands for `sources` in storage. Always empty in memory.
     #[prost(bytes = "bytes", tag = "14")]
     pub packed_sources: Bytes,
+    /// Its entry in the `placement_log`, which counts from 1. 0 after a reset.
+    #[prost(uint64, tag = "15")]
+    pub serial: u64,
+    /// The nonce of the placement from which it was planned.
+    #[prost(fixed64, tag = "16")]
+    pub follows: u64,
 }
 
 /// A node that has left, or is about to, and is expected back.
@@ -243,6 +249,10 @@ impl Placement {
         stored.packed_slots = packed_slots::pack(slots, self.members.len() as u32);
         stored.packed_sources = packed_slots::pack_sources(std::mem::take(&mut stored.sources));
         encode_in(Format::NEWEST, &stored)
+    }
+
+    pub fn next_serial(&self) -> u64 {
+        self.serial.saturating_add(1)
     }
 
     /// In which it was stored.

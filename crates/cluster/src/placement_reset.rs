@@ -1,4 +1,4 @@
-//! Replacing a placement that is corrupt or missing, while its members run or not.
+//! Replacing a placement that is corrupt, missing or an old copy, while its members run or not.
 //!
 //! The primaries are unknown, so every lease is revoked. The new placement gives all slots to a
 //! member that does not exist, with the longest of those leases. The nodes join anew, wait that
@@ -9,9 +9,10 @@ use tidemark_bundle::Roster;
 use tidemark_bundle::Source;
 use tidemark_env::Env;
 use tidemark_protocol::Format;
-use tidemark_storage::{Error, Storage, Swap, Tag};
+use tidemark_storage::{Error, Object, Storage, Swap, Tag};
 
 use crate::Config;
+use crate::cluster_state::Shared;
 use crate::constants::RESET_VERSION_GAP;
 use crate::format::{UNKNOWN_FORMAT, decode, encode};
 use crate::format_version::marked_format;
@@ -102,6 +103,19 @@ impl Loss {
         let ended = try_join_all(ids.iter().map(|&id| revoke(env, storage, id))).await?;
         let next = reset_placement(env, config, ids.into_iter().zip(&ended));
         storage.swap(placement::PATH, self.tag.as_ref(), next.encode()).await.map(drop)
+    }
+}
+
+impl Shared {
+    /// Resets the stored placement if its version is below one that is `known` to have been given out. After an error
+    /// the planner's next round finds the same.
+    pub(crate) async fn reset_if_older(&self, known: u64) {
+        let Ok(Object { bytes, tag }) = self.storage.get(placement::PATH).await else { return };
+        if Placement::read(&bytes).is_ok_and(|stored| stored.version < known) {
+            let loss = Loss { problem: "it is an old copy", tag: Some(tag) };
+            tracing::warn!(loss.problem, "resetting the placement");
+            _ = loss.replace(&self.env, &self.storage, &self.config).await;
+        }
     }
 }
 

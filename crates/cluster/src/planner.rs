@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
 use tidemark_env::Instant;
 use tidemark_protocol::Format;
-use tidemark_storage::{Object, Swap, Tag};
+use tidemark_storage::Tag;
 
 use crate::cluster_state::Shared;
 use crate::constants::{MAX_LEASE_READS_IN_FLIGHT, MIN_STEP_TIMEOUT, WATCHERS};
@@ -15,12 +15,12 @@ use crate::failure_detector::{Duty, FailureDetector, Observation};
 use crate::format::encode;
 use crate::lease::{Lease, MemberId};
 use crate::lease_survey::{Survey, Surveyor};
-use crate::overlapping_retry::retry_until_available;
 use crate::placement::{self, MemberEntry, Placement};
 use crate::placement_reset::reset_placement;
 use crate::plan::{History, Report, plan};
 use crate::review::Limits;
 use crate::stripe_heartbeat;
+use crate::succession::succeed;
 
 pub(crate) struct Planner<'a> {
     shared: &'a Shared,
@@ -107,7 +107,6 @@ impl<'a> Planner<'a> {
             self.detector.restart_silences(|id| id != me && !review.misses(id.random, limits));
         }
         let duty = self.detector.duty(me, &placement);
-        let is_own = is_own && !self.shared.may_be_overtaken(me, &placement).await;
         let founder = if is_own { None } else { self.detector.founder(&placement) };
         self.founding_since.take_if(|_| is_own);
         let has_waited = {
@@ -128,6 +127,10 @@ impl<'a> Planner<'a> {
         if duty == Duty::None {
             return config.lease / 4;
         }
+        // Not only the planner, which may never have seen the later one.
+        if is_own && state.read().is_lost {
+            self.shared.reset_if_older(placement.version).await;
+        }
         if duty == Duty::Watcher {
             if is_own {
                 self.admit_overlooked(me, (&placement, tag), latency).await;
@@ -136,13 +139,14 @@ impl<'a> Planner<'a> {
         }
         state.write().troubles = self.detector.troubles(&placement);
         self.revoke_overdue(me, &placement).await;
-        let next = match is_listed.then(|| self.recover(me, &placement)).flatten() {
-            Some(reset) => self.shared.mark_format().await.map(|()| reset),
-            None => self.next_placement(me, &placement, is_own).await,
-        };
-        match next {
-            Some(next) => self.publish(next, tag).await,
-            None => self.collect_garbage(&placement).await,
+        if let Some(reset) = is_listed.then(|| self.recover(me, &placement)).flatten() {
+            if self.shared.mark_format().await.is_some() {
+                self.store(reset.encode(), tag).await;
+            }
+        } else if let Some(next) = self.next_placement(me, &placement, is_own).await {
+            self.publish((&placement, tag), next).await;
+        } else {
+            self.collect_garbage(&placement).await;
         }
         // Segments stall while a slot is being released.
         let releasing = state.read().placement.slots.iter().any(|slot| slot.release().is_some());
@@ -167,7 +171,7 @@ impl<'a> Planner<'a> {
         if let Some(next) =
             next.filter(|next| overlooked.iter().any(|&id| next.index_of(id).is_some()))
         {
-            self.publish(next, tag).await;
+            self.publish((present, tag), next).await;
         }
     }
 
@@ -224,7 +228,7 @@ impl<'a> Planner<'a> {
         let reports = reports.collect();
         let next = plan(present, &reports, config.slots, &mut self.history, env.now());
         let next = match is_own {
-            true => self.shared.succeed(present, next, &reports).await?,
+            true => succeed(present, next, &reports)?,
             false => {
                 let (next, since) = (next?, *self.founding_since.get_or_insert(env.now()));
                 let is_patient = env.now() - since < config.lease / 2;
@@ -274,15 +278,17 @@ impl<'a> Planner<'a> {
             // The last loads stay in it, for the next primaries.
             let last = entry.lease.clone().unwrap_or_default();
             let revoked = Lease { nonce: this.shared.env.random(), revoked: true, ..last };
-            (id, this.swap(&id.path(), entry.tag.as_ref(), encode(&revoked)).await)
+            (id, this.shared.swap(&id.path(), entry.tag.as_ref(), encode(&revoked)).await)
         });
         for (id, object) in join_all(revocations).await {
             self.detector.record(id, object);
         }
     }
 
-    async fn publish(&self, mut next: Placement, expected: Option<Tag>) {
-        next.nonce = self.shared.env.random();
+    /// Stores `next`, or the placement that another planner has logged in its place.
+    async fn publish(&self, (present, tag): (&Placement, Option<Tag>), mut next: Placement) {
+        let shared = self.shared;
+        (next.nonce, next.follows) = (shared.env.random(), present.nonce);
         tracing::debug!(
             version = next.version,
             members = next.members.len(),
@@ -292,7 +298,24 @@ impl<'a> Planner<'a> {
         if let Err(problem) = Placement::read(&bytes) {
             return tracing::error!(%problem, "the next placement is too large; run fewer nodes");
         }
-        if let Some(object) = self.swap(placement::PATH, expected.as_ref(), bytes).await {
+        // Side by side, so that the log costs a takeover no time.
+        let log = shared.log(present, next.serial, bytes);
+        let Some((logged, bytes)) = join(log, shared.seal_leavers(present, &next)).await.0 else {
+            // A founder tries again at the log's end.
+            if next.cluster == present.cluster {
+                shared.reset_if_older(next.version).await;
+            }
+            return;
+        };
+        if logged.nonce != next.nonce {
+            shared.seal_leavers(present, &logged).await;
+        }
+        self.store(bytes, tag).await;
+        shared.empty_entry(present);
+    }
+
+    async fn store(&self, bytes: Bytes, expected: Option<Tag>) {
+        if let Some(object) = self.shared.swap(placement::PATH, expected.as_ref(), bytes).await {
             self.shared.apply_placement(object, 0);
         }
     }
@@ -304,19 +327,6 @@ impl<'a> Planner<'a> {
         if !paths.is_empty() {
             let Shared { env, storage, .. } = self.shared;
             let _ = env.timeout(MIN_STEP_TIMEOUT, storage.delete(&paths)).await;
-        }
-    }
-
-    /// Compare-and-swap. Returns the object as it is afterwards, whoever won.
-    async fn swap(&self, path: &str, expected: Option<&Tag>, bytes: Bytes) -> Option<Object> {
-        let Shared { env, storage, config, .. } = self.shared;
-        match retry_until_available(env, config.lease, || {
-            storage.swap(path, expected, bytes.clone())
-        })
-        .await
-        {
-            Swap::Won(tag) => Some(Object { bytes, tag }),
-            Swap::Lost(found) => found,
         }
     }
 }

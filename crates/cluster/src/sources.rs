@@ -62,25 +62,15 @@ pub(crate) fn floors<'a>(
     BTreeSet::from_iter(known).into_iter().filter(|&(_, floor)| floor > 0).collect()
 }
 
-/// `KnownLoss`: a head that cannot be read hides its terms. So a founder goes on only if `present` has them all.
+/// `KnownLoss`: a head that cannot be read hides its terms. So a founder goes on only if it `has_last_placement`.
 pub(crate) fn check_unreadable(
-    present: &Placement,
     heads: &BTreeMap<Author, Outline>,
-    floors: &BTreeMap<Author, u64>,
+    has_last_placement: bool,
 ) -> Result<(), Error> {
-    // A placement that was lost or reset has no id, and an old copy is behind what the bundles show.
-    let is_last = present.cluster != 0 && highest_term(heads) <= Some(present.version);
-    for (&author, Outline { head, unreadable }) in heads {
-        let Some((number, error)) = unreadable else { continue };
-        // It had left by `present`, or its lease reported that bundle then, or the one before shows its terms.
-        let is_covered = present.is_barred(author.into())
-            || floors.get(&author) >= Some(number)
-            || head.is_some();
-        if !is_last || !is_covered {
-            return Err(error.clone());
-        }
+    match heads.values().find_map(|it| it.unreadable.as_ref()) {
+        Some((_, error)) if !has_last_placement => Err(error.clone()),
+        _ => Ok(()),
     }
-    Ok(())
 }
 
 /// `next`, which founds a cluster, for a bucket in which these members have had bundles, and have been sealed. `present`

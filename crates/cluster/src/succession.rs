@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::FutureExt;
-use futures::future::{OptionFuture, join_all, try_join_all};
+use futures::future::{join_all, try_join_all};
 use tidemark_bundle::{Author, Outline, authors, is_sealed, paths_of, register, seal};
 
 use crate::cluster_state::Shared;
@@ -15,6 +15,24 @@ use crate::placement::Placement;
 use crate::plan::Reports;
 use crate::sources::{check_unreadable, floors, next_sources, rebuilt, source_of_all};
 use crate::upgrade::has_old_partitions;
+
+/// The placement to follow `present`, if any: what is `planned`, with its sources.
+pub(crate) fn succeed(
+    present: &Placement,
+    planned: Option<Placement>,
+    reports: &Reports<'_>,
+) -> Option<Placement> {
+    if planned.is_none() && present.sources.is_empty() {
+        return planned;
+    }
+    let sources = next_sources(present, &planned.as_ref().unwrap_or(present).slots, reports);
+    let is_current = reports.values().all(|report| report.lease.acted_on <= present.version);
+    let next = planned.or_else(|| {
+        let version = present.version.checked_add(1)?;
+        (is_current && sources != present.sources).then(|| Placement { version, ..present.clone() })
+    })?;
+    Some(Placement { sources, serial: present.next_serial(), ..next })
+}
 
 impl Shared {
     /// Lets the node's bundles read the placement.
@@ -38,27 +56,11 @@ impl Shared {
         self.bundles.start(id.into());
     }
 
-    /// The placement to follow `present`, if any: what is `planned`, with its sources.
-    pub async fn succeed(
-        &self,
-        present: &Placement,
-        planned: Option<Placement>,
-        reports: &Reports<'_>,
-    ) -> Option<Placement> {
-        if planned.is_none() && present.sources.is_empty() {
-            return planned;
-        }
-        let sources = next_sources(present, &planned.as_ref().unwrap_or(present).slots, reports);
-        let is_current = reports.values().all(|report| report.lease.acted_on <= present.version);
-        let next = planned.or_else(|| {
-            let version = present.version.checked_add(1)?;
-            (is_current && sources != present.sources)
-                .then(|| Placement { version, ..present.clone() })
-        })?;
-        // `SealFirst`.
-        let left = present.members.iter().filter(|member| next.index_of(member.id).is_none());
+    /// `SealFirst`: call it before `next` is stored. A founder has sealed everybody already.
+    pub async fn seal_leavers(&self, present: &Placement, next: &Placement) {
+        let has_left = |id| next.cluster == present.cluster && next.index_of(id).is_none();
+        let left = present.members.iter().filter(|member| has_left(member.id));
         join_all(left.map(|member| self.seal(member.id.into()))).await;
-        Some(Placement { sources, ..next })
     }
 
     /// What is `planned` to found a cluster in place of `present`, with all that the bucket has. `None` if that cannot
@@ -84,8 +86,15 @@ impl Shared {
             self.seal(author).await;
             self.bundles.outline(author).await.map(|outline| Some((author, outline)))
         };
-        let floors = floors(present, reports.iter().map(|(&id, report)| (id, report.lease)));
+        // `present` has the floors of those who have left, if it needs them. Their leases may be old copies.
+        let leases = reports.iter().map(|(&id, report)| (id, report.lease));
+        let floors = floors(present, leases.filter(|&(id, _)| !present.is_barred(id)));
         let report = |error: &_| tracing::error!(%error, "cannot found the cluster");
+        let is_last = self.is_last(present).await;
+        let serial = match is_last {
+            true => present.next_serial(),
+            false => self.founding_serial(present).await.inspect_err(report).ok()??,
+        };
         let mut authors = authors(storage).await.inspect_err(report).ok()?;
         let is_starting = |&author: &Author| {
             let id = MemberId::from(author);
@@ -99,14 +108,15 @@ impl Shared {
         authors.extend(floors.keys());
         let heads = try_join_all(authors.into_iter().map(seal_and_read)).await;
         let heads = heads.map(|heads| BTreeMap::from_iter(heads.into_iter().flatten()));
-        let heads = heads.and_then(|it| check_unreadable(present, &it, &floors).map(|()| it));
+        let heads = heads.and_then(|it| check_unreadable(&it, is_last).map(|()| it));
         let heads = heads.inspect_err(
             |error| tracing::error!(%error, "cannot found the cluster{}", error.advice()),
         );
         let heads = heads.ok()?;
         let is_migrated = planned.is_migrated
             || retry_until_available(env, lease, || has_old_partitions(&self.storage)).await;
-        let mut next = rebuilt((present, Placement { is_migrated, ..planned }), &heads, &floors);
+        let next = Placement { is_migrated, serial, ..planned };
+        let mut next = rebuilt((present, next), &heads, &floors);
         // Its members were born before the gap. So until they have bundles, the name of one who never joins tells the
         // next founder of their terms.
         if !heads.is_empty() {
@@ -121,22 +131,6 @@ impl Shared {
     pub async fn is_sealed(&self, id: MemberId) -> bool {
         let look = || is_sealed(&self.storage, id.into());
         retry_until_available(&self.env, self.config.lease, look).await
-    }
-
-    /// Whether `placement`, its own, may be an old copy: a later one may have come and gone while the node had no lease.
-    /// That has sealed the member that the node was then, or all members if it founded a cluster.
-    pub async fn may_be_overtaken(&self, me: MemberId, placement: &Placement) -> bool {
-        let (has_lease, last_admitted) = {
-            let state = self.state.read();
-            (state.lease_ends.is_ahead(&self.env), state.last_admitted)
-        };
-        let is_listed = |&id: &MemberId| placement.index_of(id).is_some();
-        let senior = placement.members.first().map(|member| member.id);
-        let witness = match is_listed(&me) {
-            true => Some(me).filter(|_| !has_lease),
-            false => last_admitted.filter(is_listed).or(senior),
-        };
-        OptionFuture::from(witness.map(|id| self.is_sealed(id))).await == Some(true)
     }
 
     async fn seal(&self, author: Author) {
@@ -166,8 +160,9 @@ impl Shared {
             return Some(());
         }
         // After the listing. A node that starts on a lost placement counts versions anew, so one from before that
-        // would take it for a member that has left.
+        // would take it for a member that has left. So would an old copy.
         let placement = self.fresh_placement().await?;
+        (!self.has_successor(&placement).await).then_some(())?;
         listed.retain(|&(author, _)| is_needless(&placement, author));
         storage.delete(&Vec::from_iter(listed.into_iter().flat_map(|(_, paths)| paths))).await.ok()
     }

@@ -3,6 +3,8 @@
 #[allow(dead_code, reason = "other tests use the rest")]
 #[path = "world/bucket.rs"]
 mod bucket;
+#[path = "bundles/old_copies.rs"]
+mod old_copies;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -358,50 +360,6 @@ async fn a_node_that_was_cut_off_does_not_go_on_from_an_old_copy_of_its_own_clus
         let found = bundles.claim(&partition).await.unwrap().1.unwrap();
         assert_eq!(found.manifest, "last", "after a pause of {pause_s} s");
     }
-}
-
-/// Expected to fail: see docs/known-issues.md. The others stop before its lease runs out, so nobody seals it.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "a confirmed commit has gone back")]
-async fn nor_does_one_that_has_missed_only_a_move() {
-    let (world, minute) = (World::new(), Duration::from_secs(60));
-    let env = &world.env;
-    let start = |address: &str| {
-        let (store, faults) = (world.store.clone(), Mutex::default());
-        let link = Arc::new(Link { env: env.clone(), store, faults });
-        let storage = Storage::new(env.clone(), link.clone());
-        let bundles = Bundles::new(env.clone(), &storage);
-        let config = Config { slots: 16, ..Config::new(address.into()) };
-        (Member::join(env.clone(), storage, config, Arc::new(Idle), bundles.clone()), bundles, link)
-    };
-    let (planner, of_planner, _) = start("planner:7070");
-    planner.joined().await;
-    let (_sleeper, of_sleeper, link) = start("sleeper:7070");
-    let (leaver, of_leaver, _) = start("leaver:7070");
-    env.sleep(minute).await;
-    let is_on =
-        |member: &Member, it: &PartitionId| matches!(member.role(&it.task), Role::Primary(_));
-    let all = (0..16).map(|task| PartitionId::new("job", "store", task).unwrap());
-    let partitions = Vec::from_iter(all.filter(|it| is_on(&leaver, it)));
-    for partition in &partitions {
-        of_leaver.plant(partition, "first".into()).await.unwrap();
-    }
-    let mut old = world.store.lock().objects.clone();
-    old.retain(|path, _| path.starts_with("cluster/"));
-    link.faults.lock().cut = true;
-    _ = env.timeout(Duration::from_secs(3), leaver.drain()).await;
-    let moved = partitions.iter().find(|it| is_on(&planner, it)).unwrap();
-    of_planner.plant(moved, "last".into()).await.unwrap();
-    for (member, bundles) in [(planner, of_planner), (leaver, of_leaver)] {
-        bundles.stop();
-        drop(member);
-    }
-    world.remove(|path| path.starts_with("cluster/"));
-    world.store.lock().objects.extend(old);
-    link.faults.lock().cut = false;
-    env.sleep(minute).await;
-    let found = of_sleeper.claim(moved).await.unwrap().1.unwrap();
-    assert_eq!(found.manifest, "last", "a confirmed commit has gone back");
 }
 
 #[tokio::test(start_paused = true)]

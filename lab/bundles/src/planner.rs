@@ -2,7 +2,7 @@
 
 use crate::checker::{Design, Step};
 use crate::rules::Rule;
-use crate::world::{Assignment, Held, MEMBERS, Sources, Term, World};
+use crate::world::{Assignment, Draft, Held, MEMBERS, Placement, Sources, Term, World};
 
 /// More than the moves of any scenario, as `RESET_VERSION_GAP` is more than the placements that nobody has acted on.
 pub const TERM_GAP: Term = 10;
@@ -16,12 +16,27 @@ pub enum PlannerStep {
     SealLate {
         member: usize,
     },
+    /// It plans from the last placement, and writes the next at once.
+    Write(Plan),
+    ForgetSources {
+        slot: usize,
+    },
+    /// An operator copies `cluster/`.
+    Copy,
+    /// It plans, and then freezes for any time.
+    Draft {
+        plan: Plan,
+        is_from_copy: bool,
+    },
+    /// It wakes, and `cluster/` has what it has planned from: still, or again.
+    WriteDraft,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Plan {
     Move {
         slot: usize,
         to: usize,
-    },
-    ForgetSources {
-        slot: usize,
     },
     /// A member that has just started founds a cluster, and gets all slots.
     Rebuild {
@@ -34,7 +49,7 @@ pub enum PlannerStep {
 impl Design {
     pub(crate) fn planner_steps(&self, world: &World, steps: &mut Vec<Step>) {
         let mut add = |it| steps.push(Step::Planner(it));
-        let may_move = world.moves < self.scenario.moves;
+        let (may_move, mut plans) = (world.moves < self.scenario.moves, Vec::new());
         // Members that have had nothing are alike, so only the first of them is tried.
         let newcomer = MEMBERS.into_iter().find(|&it| world.members[it].born.is_none());
         for (member, it) in world.members.iter().enumerate() {
@@ -45,15 +60,28 @@ impl Design {
                 add(PlannerStep::SealLate { member });
             }
             if may_move && !it.is_deposed && (it.born.is_some() || Some(member) == newcomer) {
-                self.slots().for_each(|slot| add(PlannerStep::Move { slot, to: member }));
+                plans.extend(self.slots().map(|slot| Plan::Move { slot, to: member }));
             }
         }
         self.slots().for_each(|slot| add(PlannerStep::ForgetSources { slot }));
         if let Some(to) = newcomer.filter(|_| may_move && self.scenario.loses_placement) {
-            add(PlannerStep::Rebuild { to, has_placement: false });
+            plans.push(Plan::Rebuild { to, has_placement: false });
             // It makes a difference only to a head that has lost both copies.
             if world.faults > 1 {
-                add(PlannerStep::Rebuild { to, has_placement: true });
+                plans.push(Plan::Rebuild { to, has_placement: true });
+            }
+        }
+        plans.iter().for_each(|&plan| add(PlannerStep::Write(plan)));
+        if world.draft.is_some() {
+            add(PlannerStep::WriteDraft);
+        } else if self.scenario.puts_placement_back && may_move {
+            add(PlannerStep::Copy);
+            for plan in plans {
+                add(PlannerStep::Draft { plan, is_from_copy: false });
+                // A founder takes nothing from an old copy.
+                if matches!(plan, Plan::Move { .. }) {
+                    add(PlannerStep::Draft { plan, is_from_copy: true });
+                }
             }
         }
     }
@@ -64,7 +92,10 @@ impl Design {
             PlannerStep::Depose { member } if self.has(Rule::SealFirst) => self.seal(world, member),
             PlannerStep::Depose { member } => world.members[member].is_deposed = true,
             PlannerStep::SealLate { member } => self.seal(world, member),
-            PlannerStep::Move { slot, to } => self.move_slot(world, slot, to)?,
+            PlannerStep::Write(plan) => {
+                let next = self.plan(world, world.placement, plan)?;
+                write(world, next);
+            }
             PlannerStep::ForgetSources { slot } => {
                 let (held, primary) = (confirmed(world, slot)?, world.placement[slot].primary);
                 let is_at_home =
@@ -73,9 +104,34 @@ impl Design {
                     .then_some(())?;
                 world.placement[slot].sources = Sources::default();
             }
-            PlannerStep::Rebuild { to, has_placement } => self.rebuild(world, to, has_placement)?,
+            PlannerStep::Copy => world.copy = Some(world.placement),
+            PlannerStep::Draft { plan, is_from_copy } => {
+                let copy = world.copy.take();
+                let from = if is_from_copy { copy? } else { world.placement };
+                world.draft = Some(Draft { from, next: self.plan(world, from, plan)? });
+            }
+            PlannerStep::WriteDraft => {
+                // Terms only rise, so a placement that equals the last is the last.
+                let Draft { from, next } = world.draft.take()?;
+                if from == world.placement || !self.has(Rule::LogFirst) {
+                    write(world, next);
+                }
+            }
         }
         Some(())
+    }
+
+    /// The placement to follow `present`. Its primaries have registered.
+    fn plan(&self, world: &mut World, present: Placement, plan: Plan) -> Option<Placement> {
+        let next = match plan {
+            Plan::Move { slot, to } => self.move_slot(world, present, slot, to)?,
+            Plan::Rebuild { to, has_placement } => self.rebuild(world, to, has_placement)?,
+        };
+        for Assignment { primary, term, .. } in &next[self.slots()] {
+            world.members[usize::from(*primary)].born.get_or_insert(*term);
+        }
+        world.moves += 1;
+        Some(next)
     }
 
     fn seal(&self, world: &mut World, member: usize) {
@@ -83,10 +139,17 @@ impl Design {
         world.members[member].seals = if self.has(Rule::SealTwin) { 2 } else { 1 };
     }
 
-    fn move_slot(&self, world: &mut World, slot: usize, to: usize) -> Option<()> {
-        let Assignment { primary, term, mut sources } = world.placement[slot];
+    fn move_slot(
+        &self,
+        world: &World,
+        mut placement: Placement,
+        slot: usize,
+        to: usize,
+    ) -> Option<Placement> {
+        let Assignment { primary, term, mut sources } = placement[slot];
         let from = &world.members[usize::from(primary)];
-        let is_released = confirmed(world, slot).is_some_and(|it| it.is_released);
+        let is_released =
+            from.confirmed.slots[slot].is_some_and(|it| it.term == term && it.is_released);
         let may_leave = from.is_deposed || is_released || !self.has(Rule::Release);
         (may_leave && usize::from(primary) != to).then_some(())?;
         if !self.has(Rule::AllSources) {
@@ -94,13 +157,12 @@ impl Design {
         }
         let release = from.confirmed.bundle_and_base.filter(|_| !from.is_deposed);
         sources[usize::from(primary)] = Some(release.map_or(0, |(id, _)| id));
-        assign(world, slot, Assignment { primary: to as u8, term: term + 1, sources });
-        world.moves += 1;
-        Some(())
+        placement[slot] = Assignment { primary: to as u8, term: term + 1, sources };
+        Some(placement)
     }
 
     /// It goes by the bundles, and by the placement only for a head that it cannot read.
-    fn rebuild(&self, world: &mut World, to: usize, has_placement: bool) -> Option<()> {
+    fn rebuild(&self, world: &mut World, to: usize, has_placement: bool) -> Option<Placement> {
         let (mut sources, mut highest, mut unreadable) = (Sources::default(), 0, Vec::new());
         for member in MEMBERS {
             let born = world.members[member].born;
@@ -123,6 +185,7 @@ impl Design {
             highest = self.slots().map(|slot| world.placement[slot].term).fold(highest, Term::max);
         }
         let term = highest + if self.has(Rule::TermGap) { TERM_GAP } else { 1 };
+        let mut next = Placement::default();
         for slot in self.slots() {
             let (last, mut sources) = (world.placement[slot], sources);
             for &member in &unreadable {
@@ -130,18 +193,17 @@ impl Design {
                     usize::from(last.primary) == member || last.sources[member].is_some();
                 sources[member] = (has_placement && is_named).then_some(0);
             }
-            assign(world, slot, Assignment { primary: to as u8, term, sources });
+            next[slot] = Assignment { primary: to as u8, term, sources };
         }
-        world.moves += 1;
-        Some(())
+        Some(next)
     }
 }
 
-fn assign(world: &mut World, slot: usize, assignment: Assignment) {
-    let primary = &mut world.members[usize::from(assignment.primary)];
-    primary.born.get_or_insert(assignment.term);
-    primary.to_load[slot] = Some(assignment);
-    world.placement[slot] = assignment;
+fn write(world: &mut World, next: Placement) {
+    let before = std::mem::replace(&mut world.placement, next);
+    for (slot, given) in next.into_iter().enumerate().filter(|&(slot, it)| it != before[slot]) {
+        world.members[usize::from(given.primary)].to_load[slot] = Some(given);
+    }
 }
 
 /// What the slot's primary has confirmed in its present term. Its lease tells the planner.

@@ -71,6 +71,9 @@ pub enum Rule {
     /// No member deletes a file of a later term than its own.
     SpareLaterFiles,
 
+    /// A placement is written only if that from which it was planned has no successor in a log outside `cluster/`.
+    /// Compare-and-swap is not enough, since that one may have been put back.
+    LogFirst,
     /// A placement that is lost, or is an old copy, is rebuilt with every member that has a bundle as a source.
     Relist,
     /// A founder goes on without a head that it cannot read only if it has the last placement. That member stays a

@@ -24,6 +24,8 @@ pub struct Scenario {
     pub(crate) has_uneven_twins: bool,
     pub(crate) has_slow_deletes: bool,
     pub(crate) loses_placement: bool,
+    /// Planners may be given an old copy of the placement, and may freeze before they write one.
+    pub(crate) puts_placement_back: bool,
     pub(crate) migrates: bool,
     /// With more than one, only [`ConfirmedCommitsStay`](crate::Promise::ConfirmedCommitsStay) is promised.
     pub(crate) faults: u8,
@@ -42,6 +44,7 @@ const TAKEOVERS: Scenario = Scenario {
     has_uneven_twins: false,
     has_slow_deletes: false,
     loses_placement: false,
+    puts_placement_back: false,
     migrates: false,
     faults: 0,
     fault_kinds: &[],
@@ -119,6 +122,17 @@ const LOST_PLACEMENT: Scenario = Scenario {
     ..TAKEOVERS
 };
 
+const PUT_BACK: Scenario = Scenario {
+    name: "an old placement is put back",
+    commits: 2,
+    moves: 3,
+    puts_placement_back: true,
+    goal: |world| {
+        world.draft.is_some_and(|it| it.from != world.placement) && has_outlived(world, 0)
+    },
+    ..LOST_PLACEMENT
+};
+
 const OLD_COPIES: Scenario = Scenario {
     name: "slow deletes and old copies",
     changes: &[Open, CopyPieces],
@@ -153,7 +167,7 @@ const MIXED: Scenario = Scenario {
 };
 
 /// All of them.
-pub const SCENARIOS: [Scenario; 10] = [
+pub const SCENARIOS: [Scenario; 11] = [
     TAKEOVERS,
     SHARED,
     SNAPSHOTS,
@@ -161,6 +175,7 @@ pub const SCENARIOS: [Scenario; 10] = [
     TWO_FAULTS,
     UNREADABLE_HEAD,
     LOST_PLACEMENT,
+    PUT_BACK,
     OLD_COPIES,
     MIGRATION,
     MIXED,
@@ -190,6 +205,7 @@ impl Scenario {
             Refuse => TWO_FAULTS,
             KnownLoss => UNREADABLE_HEAD,
             Relist | Register | TermGap | TermAboveBirths => LOST_PLACEMENT,
+            LogFirst => PUT_BACK,
             NoPointer => OLD_COPIES,
             Freeze | RaiseOldFence | BundlesWin => MIGRATION,
         }

@@ -136,6 +136,15 @@ pub struct Assignment {
     pub sources: Sources,
 }
 
+pub type Placement = PerSlot<Assignment>;
+
+/// A placement that has been planned `from` another, by a planner that has frozen before it wrote it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Draft {
+    pub from: Placement,
+    pub next: Placement,
+}
+
 /// For each member that is a source, the bundle that its head must at least be.
 pub type Sources = [Option<Id>; MEMBERS.end];
 
@@ -191,7 +200,11 @@ pub struct World {
     /// A run is one of these, or else a piece of the bundle with its id.
     pub files: [Option<File>; MAX_COMMITS],
     pub old: Option<OldManifest>,
-    pub placement: PerSlot<Assignment>,
+    /// The last that was written. `cluster/` may have an earlier one.
+    pub placement: Placement,
+    /// One that an operator may put back at any time, with the leases of that time.
+    pub copy: Option<Placement>,
+    pub draft: Option<Draft>,
     pub members: [Member; MEMBERS.end],
     /// The commits that some owner has been told of.
     pub told: PerSlot<Ids>,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::encoding::uint64;
 use tidemark_bundle::{FOLDERS, SEALS};
+use tidemark_cluster::PLACEMENTS;
 use tidemark_protocol::PartitionId;
 use tidemark_storage::{Bucket, Condition, Tag};
 use xxhash_rust::xxh3::xxh3_64;
@@ -50,7 +51,7 @@ pub(crate) async fn go_back_to_an_earlier_format(world: &Arc<World>) {
                 _ = put(world, &path, of_cluster(1, &bytes, 51, 0)).await
             }
             "cluster" => _ = put(world, &path, of_cluster(format, &bytes, 7, format.into())).await,
-            it if [FOLDERS[0], FOLDERS[1], SEALS, "formats"].contains(&it) => {
+            it if [FOLDERS[0], FOLDERS[1], SEALS, PLACEMENTS, "formats"].contains(&it) => {
                 objects.tamper(&path, None)
             }
             _ => {}

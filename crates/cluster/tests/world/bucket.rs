@@ -25,6 +25,8 @@ pub fn is_never_read(path: &str) -> bool {
 pub struct Faults {
     /// No request is answered.
     pub cut: bool,
+    /// It is `cut` from its first PUT on whose path starts so.
+    pub cut_at_put: Option<&'static str>,
     pub writes_fail: bool,
     /// Only the PUTs that have a body and no condition.
     pub uploads_fail: bool,
@@ -129,6 +131,9 @@ impl Bucket for Link {
     async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
         let Faults { heartbeat_delay: delay, heartbeat_hang_percent: percent, .. } =
             *self.faults.lock();
+        if self.faults.lock().cut_at_put.is_some_and(|it| path.starts_with(it)) {
+            self.faults.lock().cut = true;
+        }
         if self.faults.lock().file_writes_fail && path.starts_with("files/") {
             return Err(Error::Unavailable("writes of files fail".into()));
         }
