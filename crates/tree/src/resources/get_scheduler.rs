@@ -180,14 +180,14 @@ impl GetScheduler {
     }
 
     /// Counts one more flush, which takes `memory_share` of the room for unflushed batches, unless the budget could
-    /// not pay for merging so many. Those that are large enough to keep that room in use at this rate go first.
-    /// Otherwise a busy partition would get no more flushes than a quiet one, and wait as long for each.
+    /// not pay for merging so many. Larger ones go first, up to the size that keeps that room in use at this rate.
+    /// Otherwise a busy partition would get no more flushes than a quiet one, and a quiet one its turns by luck.
     pub fn try_count_flush(&self, memory_share: f64) -> bool {
         let (usual, starved) = FLUSH_GETS_PARTS;
         let part = if self.has_starved_reads(USED_UP_AFTER) { starved } else { usual };
         let cost = self.interval * part;
-        let is_large = memory_share >= cost.div_duration_f64(FLUSH_TIME);
-        let burst = cost + if is_large { FLUSH_TIME } else { FLUSH_BURST };
+        let size = (memory_share / cost.div_duration_f64(FLUSH_TIME)).min(1.0);
+        let burst = cost + FLUSH_BURST + (FLUSH_TIME - FLUSH_BURST).mul_f64(size);
         self.state.lock().flushes.try_take(self.env.now(), cost, burst)
     }
 
