@@ -45,6 +45,7 @@ A founder makes two more round trips. One that has no placement lists the log, w
 | A planner on an old copy deletes a later cluster's bundles, if that has counted its versions from 0. | By reading, and then by a test. | The sweep goes only by a placement that has no successor. |
 | Two foundings in a row on an old copy refused sound slots. An old lease brought back the floor of a member whose bundles had been deleted by right. | The test of the frozen founder. | A founder takes no floor from the lease of a member that has left. |
 | A sync over a copy of the bucket, just after its cluster was founded, left one node outside until an operator came. | The new timing moved a seed of `members_on_a_copy_name_none…` into that window, which is one poll long. | A watcher that has seen a later placement resets the old one. To store its own again would be gentler, but is wrong if the whole bucket has gone back. |
+| With only the placement put back under a sleeper, a dead node's later lease stopped all planning for good. It did so before the log too. | A test on real nodes. | The planner resets a placement of its own cluster that is behind a lease. |
 
 ## The model
 

@@ -146,7 +146,14 @@ impl<'a> Planner<'a> {
         } else if let Some(next) = self.next_placement(me, &placement, is_own).await {
             self.publish((&placement, tag), next).await;
         } else {
-            self.collect_garbage(&placement).await;
+            // A lease that is ahead stops all planning, so no entry of the log would show an old copy.
+            let leases = self.detector.entries.values().flat_map(|entry| &entry.lease);
+            match leases.map(|lease| lease.acted_on).max() {
+                Some(seen) if is_own && seen > placement.version => {
+                    self.shared.reset_if_older(seen).await
+                }
+                _ => self.collect_garbage(&placement).await,
+            }
         }
         // Segments stall while a slot is being released.
         let releasing = state.read().placement.slots.iter().any(|slot| slot.release().is_some());

@@ -140,18 +140,20 @@ impl World {
 /// The others stop before its lease runs out, so nobody seals it.
 #[tokio::test(start_paused = true)]
 async fn a_node_that_has_missed_only_a_move_loses_no_later_commit() {
-    for seed in 0..8 {
+    for seed in 0..12 {
         let world = World::seeded(seed);
         let [planner, sleeper, leaver] = world.cluster(["planner", "sleeper", "leaver"]).await;
-        let (copy, before) = (world.copy(), planner.partitions());
+        let (mut copy, before) = (world.copy(), planner.partitions());
         sleeper.cut_off();
         _ = world.env.timeout(Duration::from_secs(3), leaver.member.drain()).await;
         let moved = planner.partitions().into_iter().find(|it| !before.contains(it)).unwrap();
         planner.bundles.plant(&moved, "last".into()).await.unwrap();
         drop((planner, leaver));
-        match seed % 2 {
+        // Whole, or over the later objects, or without the leases.
+        match seed % 3 {
             0 => world.put_back(&copy),
-            _ => world.store.lock().objects.extend(copy),
+            1 => world.store.lock().objects.extend(copy),
+            _ => world.store.lock().objects.extend(copy.remove_entry("cluster/placement")),
         }
         sleeper.reconnect();
         world.assert_nothing_is_undone(&[&sleeper], &[moved]).await;
