@@ -26,6 +26,8 @@ pub(crate) const ANSWER_HEADER_BYTES: usize = 256;
 pub(crate) const HOLD_NOTICE_DELAY: Duration = Duration::from_millis(1);
 /// And again this often. A client believes it for 60 ms.
 pub(crate) const HOLD_NOTICE_INTERVAL: Duration = Duration::from_millis(25);
+/// A stream is not read for this long after a read of a large message has met a full quota. Clients pause for twice as long.
+pub(crate) const OVER_QUOTA_PAUSE: Duration = Duration::from_millis(50);
 
 // The client's connections
 

@@ -104,3 +104,18 @@ async fn reads_are_answered_while_waiting_segments_fill_their_callers_quota() {
         assert!(matches!(refused, Err(CallError::Refused(it)) if it.reason() == Reason::Busy));
     }
 }
+
+/// To decode and refuse them back to back would take a whole thread from other callers.
+#[tokio::test]
+async fn large_reads_are_refused_only_slowly_while_their_callers_quota_is_full() {
+    for caller in Caller::all(Limits { memory_bytes: 16 << 20, ..Limits::default() }).await {
+        let (_, _, _waiting) = select_all((0..4000).map(|_| caller.read(SILENT, b"key"))).await;
+        let (env, large) = (Env::system(), vec![0; 20_000]);
+        let began = env.now();
+        for _ in 0..5 {
+            let refused = caller.read(SILENT, &large).await;
+            assert!(matches!(refused, Err(CallError::Refused(it)) if it.reason() == Reason::Busy));
+        }
+        assert!(env.now() - began >= 4 * Duration::from_millis(50));
+    }
+}
