@@ -32,6 +32,8 @@ pub struct Claim<K> {
     pub permits: u64,
     /// What its user and its task are charged.
     pub cost: u64,
+    /// The part of that which its task is not charged.
+    pub discount: u64,
     /// The memory that it holds while it waits.
     pub size_bytes: u64,
 }
@@ -101,7 +103,7 @@ pub(crate) struct Entered<W> {
 impl<K> Claim<K> {
     /// For work that knows no tasks, and costs its `permits`.
     pub fn new(class: Class, user: Option<K>, permits: u64) -> Self {
-        Self { class, user, task: 0, permits, cost: permits, size_bytes: 0 }
+        Self { class, user, task: 0, permits, cost: permits, discount: 0, size_bytes: 0 }
     }
 }
 
@@ -140,7 +142,7 @@ impl<K: Ord, W> Order<K, W> {
     }
 
     pub fn push(&mut self, claim: Claim<K>, wake: W) -> Ahead {
-        let Claim { class, user, task, permits, cost, size_bytes } = claim;
+        let Claim { class, user, task, permits, cost, discount, size_bytes } = claim;
         let is_rival = |other: &Option<K>| user.is_some() && other.is_some() && *other != user;
         self.is_contested |= self.users.keys().any(is_rival);
         self.arrivals += 1;
@@ -149,7 +151,7 @@ impl<K: Ord, W> Order<K, W> {
         let user = self.user(user);
         let own = user.task(task);
         let start = own.charged;
-        (own.charged, own.waiting_cost) = (start + cost, own.waiting_cost + cost);
+        (own.charged, own.waiting_cost) = (start + cost - discount, own.waiting_cost + cost);
         own.waiters += 1;
         user.waiting_tasks += usize::from(own.waiters == 1);
         user.waiting_bytes += size_bytes;
@@ -309,6 +311,17 @@ mod tests {
             (0..4).for_each(|_| _ = push(order, Class::Backlog, claimant, 100));
         }
         assert_eq!(run_all(order), "axbxaxbxabab");
+    }
+
+    #[test]
+    fn a_discount_raises_a_tasks_share_but_not_its_jobs() {
+        let order = &mut with_free(1);
+        for (user, task, discount) in [('j', 'a', 0), ('j', 'd', 75), ('k', 'x', 0)] {
+            let claim = Claim { task: task.into(), ..Claim::new(Class::Backlog, Some(user), 1) };
+            (0..100).for_each(|_| _ = order.push(Claim { cost: 100, discount, ..claim }, task));
+        }
+        let first = &run_all(order)[..100];
+        assert_eq!(['a', 'd', 'x'].map(|task| first.matches(task).count()), [10, 40, 50]);
     }
 
     #[test]

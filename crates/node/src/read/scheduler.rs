@@ -21,8 +21,8 @@ use tidemark_limits::{Ahead, Claim, FairQueue, Front, MemoryLedger, Ticket};
 use super::floods::StoppedStreams;
 use super::{ReadRequest, StreamGate};
 use crate::constants::{
-    BACKLOG_MEMORY_DIVISOR, BLOCK_BUFFER_BYTES, LEAST_SLOTS, LIGHT_BURST_COST, LIGHT_SHARES,
-    MAX_LIGHT_COST, MAX_TASK_BACKLOG_COST, RUNNING_MEMORY_SHARE, SHORTAGE_POOL_PART,
+    BACKLOG_MEMORY_DIVISOR, BLOCK_BUFFER_BYTES, CATCH_UP_COST, LEAST_SLOTS, LIGHT_BURST_COST,
+    LIGHT_SHARES, MAX_LIGHT_COST, MAX_TASK_BACKLOG_COST, RUNNING_MEMORY_SHARE, SHORTAGE_POOL_PART,
     SHORTAGE_RESERVE_PART, SLOT_COST, SLOTS_PER_THREAD, USUAL_RANGE_BLOCKS, WAVE_FREE_PART,
 };
 
@@ -100,14 +100,16 @@ impl Scheduler {
         let blocks = (read.lookups + read.ranges * USUAL_RANGE_BLOCKS) as u64;
         let blocks = (self.slot_blocks * cost / SLOT_COST).max(blocks).clamp(1, self.slot_blocks);
         let claim = Claim::new(Class::Backlog, Some(job.into()), blocks);
-        let claim = Claim { task, cost, size_bytes, ..claim };
+        let is_nearly_light = self.pool.ahead(&claim.user, task).task_cost + cost <= CATCH_UP_COST;
+        let discount = if is_nearly_light { cost - cost.div_ceil(LIGHT_SHARES) } else { 0 };
+        let claim = Claim { task, cost, discount, size_bytes, ..claim };
         let (ticket, ahead) = self.pool.join(claim.clone());
         let floods = self.is_flood(ahead);
         self.stopped.lock().note_arrival((job, task), floods.then_some(gate));
         let queued = Queued {
             scheduler: self.clone(),
             // It has paid, however often it waits again.
-            claim: Claim { cost: 0, ..claim },
+            claim: Claim { cost: 0, discount: 0, ..claim },
             gives_way: floods || ahead.tasks > self.threads,
             waiting: Some(ticket),
             holds_streams: true,
