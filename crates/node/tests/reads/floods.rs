@@ -1,5 +1,6 @@
 //! Streams that send reads without waiting for their answers.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -29,6 +30,16 @@ impl Store {
         vec![request::Body::Read(self.ranges(0..1, ROWS as usize)); count]
     }
 
+    /// For an empty partition of another task.
+    async fn light_read_of(&self, job: &str) -> wire::Read {
+        let partition = Some(PartitionId::new(job, "store", 1).unwrap().to_wire());
+        let proof = Some(wire::open::Proof::LogEpoch(1));
+        let open = request::Body::Open(wire::Open { partition, proof, ..Default::default() });
+        let mut read = wire::Read { job: job.into(), task: 1, ..self.ranges(0..1, 1) };
+        read.stores[0].incarnation = self.rig.description(open).await.unwrap().incarnation;
+        read
+    }
+
     /// The replies of a new stream. `taken` counts the requests that the node has read.
     fn stream(
         &self,
@@ -44,6 +55,10 @@ impl Store {
         let replies = exchange(self.rig.env.clone(), self.rig.node.session(), messages);
         replies.flat_map(|it| stream::iter(it.replies)).map(|it| it.body.unwrap()).boxed()
     }
+}
+
+fn is_light(reply: reply::Body) -> bool {
+    matches!(reply, reply::Body::Answers(it) if it.results.len() < 100)
 }
 
 #[tokio::test(start_paused = true)]
@@ -83,15 +98,36 @@ async fn reads_that_wait_for_object_storage_do_not_stop_their_stream() {
 #[tokio::test(start_paused = true)]
 async fn a_light_read_passes_the_backlog_of_another_task_that_is_before_it_in_its_stream() {
     let store = Store::for_scans().await;
-    let partition = Some(PartitionId::new("job", "store", 1).unwrap().to_wire());
-    let proof = Some(wire::open::Proof::LogEpoch(1));
-    let open = request::Body::Open(wire::Open { partition, proof, ..Default::default() });
-    let incarnation = store.rig.description(open).await.unwrap().incarnation;
-    let mut light = wire::Read { task: 1, ..store.ranges(0..1, 1) };
-    light.stores[0].incarnation = incarnation;
+    let light = store.light_read_of("job").await;
     let large = |part: u32| store.ranges((0..100).map(|it| (part * 100 + it) * 7919 % ROWS), 10);
     let reads = (0..24).map(large).chain([light]).map(request::Body::Read).collect();
-    let is_light = |reply| matches!(reply, reply::Body::Answers(it) if it.results.len() < 100);
     let replies: Vec<_> = store.stream(reads, Arc::default()).map(is_light).collect().await;
     assert_eq!(replies, [&[true][..], &[false; 24]].concat());
+}
+
+/// How long another job's light read takes, if it is sent right after a flood of scans.
+async fn time_beside_a_flood(shares_stream: bool) -> Duration {
+    let store = Store::for_scans().await;
+    let light = vec![request::Body::Read(store.light_read_of("other").await)];
+    let streams = [store.scans(100), light];
+    let streams = if shares_stream { vec![streams.concat()] } else { streams.into() };
+    let replies =
+        stream::select_all(streams.into_iter().map(|it| store.stream(it, Arc::default())));
+    let began = store.rig.env.now();
+    assert!(replies.any(|reply| ready(is_light(reply))).await);
+    store.rig.env.now() - began
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_does_not_delay_another_job() {
+    let took = time_beside_a_flood(false).await;
+    assert!(took < Duration::from_millis(10), "the other job waited {took:?}");
+}
+
+/// Expected to fail: see docs/known-issues.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the other job waited")]
+async fn nor_one_that_shares_its_connection() {
+    let took = time_beside_a_flood(true).await;
+    assert!(took < Duration::from_millis(10), "the other job waited {took:?}");
 }
