@@ -54,7 +54,8 @@ public final class Main {
           --on rocksdb,tidemark,rocksdb it is moved to each in turn, and stays for --seconds.
       pipeline [--cards 100000] [--backlog 100000] [--rate 300] [--events pause,kill,stop]
                [--spacing-ms 20] [--pause-seconds 5] [--seed 1] [--broker PROPERTY=VALUE]
-               [--java 'FLAGS'] [--node 'FLAGS'] [--dir DIR] [PROPERTY=VALUE...]
+               [--java 'FLAGS'] [--node 'FLAGS'] [--storage-latency 20ms..200ms] [--dir DIR]
+               [PROPERTY=VALUE...]
           Runs a fraud pipeline with joins, windows, suppress() and a punctuator through a
           --backlog of payments, and then at --rate on two instances with default timeouts. Each of
           --events strikes one of them, and is timed. The output is compared with RocksDB's.

@@ -19,7 +19,8 @@ import org.apache.kafka.common.TopicPartition;
  */
 final class PipelineTrial implements AutoCloseable {
   private static final String[] OPTIONS =
-      "cards backlog spacing-ms rate events pause-seconds seed broker java node dir".split(" ");
+      "cards backlog spacing-ms rate events pause-seconds seed broker java node dir storage-latency"
+          .split(" ");
 
   private static final String JOB = "fraud";
   private static final String REFERENCE = "reference";
