@@ -57,23 +57,39 @@ impl SplitPlan {
             sleep(SPLIT_ROUND_INTERVAL).await;
         }
         if !self.has_switched().await? {
-            self.check().await?;
-            let targets = self.make_topics().await?;
-            let mut copiers = self.fence(&targets, progress).await?;
-            // Again, since another command may have finished before the fence.
-            if !self.has_switched().await? {
-                let recorded = self.log.group_offsets(&self.steps_group()).await?;
-                copiers.iter_mut().for_each(|it| it.resume(&recorded));
-                progress.copied_partitions.store(0, Relaxed);
-                let readers = Semaphore::new(MAX_IDLE_CONSUMERS);
-                let copies = copiers.iter_mut().map(|it| copy_snapshot(it, &readers));
-                let children = try_join_all(copies).await?.into_iter().flatten().collect();
-                Follower { plan: self, targets: &targets, copiers, children }
-                    .follow(&mut show)
-                    .await?;
+            match self.copy_and_switch(progress, &mut show).await {
+                // Another command may have switched meanwhile, so that the new job exists.
+                Err(refusal @ Error::Invalid(_)) => {
+                    let shown = self.log.until_offsets_show(&self.steps_group()).await;
+                    if shown.is_err() || self.has_switched().await != Ok(true) {
+                        return Err(refusal);
+                    }
+                }
+                outcome => outcome?,
             }
         }
         Ok(self.release().await?)
+    }
+
+    async fn copy_and_switch(
+        &self,
+        progress: &SplitProgress,
+        show: &mut impl FnMut(Awaited),
+    ) -> Result<(), Error> {
+        self.check().await?;
+        let targets = self.make_topics().await?;
+        let mut copiers = self.fence(&targets, progress).await?;
+        // Again, since another command may have finished before the fence.
+        if self.has_switched().await? {
+            return Ok(());
+        }
+        let recorded = self.log.group_offsets(&self.steps_group()).await?;
+        copiers.iter_mut().for_each(|it| it.resume(&recorded));
+        progress.copied_partitions.store(0, Relaxed);
+        let readers = Semaphore::new(MAX_IDLE_CONSUMERS);
+        let copies = copiers.iter_mut().map(|it| copy_snapshot(it, &readers));
+        let children = try_join_all(copies).await?.into_iter().flatten().collect();
+        Follower { plan: self, targets: &targets, copiers, children }.follow(show).await
     }
 
     /// The numbers of this command's.
