@@ -138,3 +138,18 @@ And turns are not fair. The longest wait grows by a second each second all throu
 At full scale, the 14 s after the kill have not been traced. Nor have single seconds with a p99 of 10 s, long after it.
 
 Whether `deep`'s read p99 of 1,524 ms in its first 150 s is a regression was not looked into.
+
+## Turns to flush, by the size of the backlog
+
+Two tests of `early_flushes` sat at their limits, so that unrelated changes of timing failed them. Small backlogs got their turns by luck. And a turn was needed only under memory pressure, which each early flush ends for a moment.
+These are in virtual time, with three to nine seeds each. No benchmark of real nodes was run for it.
+
+| a turn goes | is needed from this share of the memory | the longest lag of 149 quiet partitions; limit 200 | flushes of 100 partitions; limit 40 a second | their time, s; limit 37.5 |
+| --- | --- | --- | --- | --- |
+| to large backlogs first, else by luck | 0.7 | 148 to 205 | 1,251 to 1,276 | 31 to 32 |
+| by size | 0.7 | 65 to 71 | **1,424 to 1,437** | 31 to 32 |
+| **by size** | **0.65** | 74 to 75 | 1,162 to 1,195 | 32 to 33 |
+| by size | 0.6 | 76 to 82 | 997 to 1,020 | 33 to 34 |
+| by size | 0.5 | 81 to 84 | 872 to 892 | 34 |
+
+The second row landed first, after a run of only the test that it mended. We then took the smallest change that leaves both tests room. It costs a backlog about a second more.

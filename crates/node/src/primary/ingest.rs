@@ -15,10 +15,10 @@ use super::snapshots::NewSnapshot;
 use super::upload::{Upload, add_part, take_spilled};
 use super::{PrimaryPartition, State};
 use crate::constants::{
-    BLOCKED_SEGMENT_POLL, BLOCKED_SEGMENT_WAIT, DISK_SPILL_TIMEOUT, MAX_BLOCKED_SEGMENTS,
-    MAX_REPLAY_FLUSHES, MAX_WRITE_STALL, MEMORY_PRESSURE_FRACTION, MIN_DISK_SPILL, MIN_SPILL_BYTES,
-    REPLAY_FLUSH_PART, UNFLUSHED_CONTEST_TTL, UNFLUSHED_FAIR_SHARE, UNFLUSHED_LEFT_PART,
-    UPLOAD_TIMEOUT, USUAL_SEGMENT_RECORDS,
+    BLOCKED_SEGMENT_POLL, BLOCKED_SEGMENT_WAIT, DISK_SPILL_TIMEOUT, FLUSH_TURNS_FRACTION,
+    MAX_BLOCKED_SEGMENTS, MAX_REPLAY_FLUSHES, MAX_WRITE_STALL, MEMORY_PRESSURE_FRACTION,
+    MIN_DISK_SPILL, MIN_SPILL_BYTES, REPLAY_FLUSH_PART, UNFLUSHED_CONTEST_TTL,
+    UNFLUSHED_FAIR_SHARE, UNFLUSHED_LEFT_PART, UPLOAD_TIMEOUT, USUAL_SEGMENT_RECORDS,
 };
 use crate::counters::Counters;
 use crate::refusals::with_storage_timeout;
@@ -222,8 +222,8 @@ impl Ingest {
         if !stall.is_zero() {
             self.env.sleep(stall.min(MAX_WRITE_STALL)).await;
         }
-        let is_pressed = self.forest.unflushed_share() >= MEMORY_PRESSURE_FRACTION;
-        if is_pressed {
+        let unflushed_share = self.forest.unflushed_share();
+        if unflushed_share >= MEMORY_PRESSURE_FRACTION {
             self.pressure.high.notify_one();
         }
         if own_bytes >= self.fair_share_bytes(primary) {
@@ -245,7 +245,7 @@ impl Ingest {
         }
         // Last, so that a segment which is refused anyway takes no other's turn.
         let lacks_gets = begins_flush && !self.forest.try_count_flush(append.backlog_bytes());
-        if is_pressed && lacks_gets && !append.is_awaited() {
+        if unflushed_share >= FLUSH_TURNS_FRACTION && lacks_gets && !append.is_awaited() {
             // Here it would be flushed early, as a tiny run. In the owner's tail it grows for free.
             let (job_bytes, all_bytes) = primary.writer.unflushed_bytes_of_job_and_node();
             if job_bytes > all_bytes / UNFLUSHED_LEFT_PART {
