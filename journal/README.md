@@ -207,7 +207,7 @@ either what was chosen or a target that was missed.
 | [claim-turns](claim-turns.md) | Why did a node open only 308 of 10,240 partitions? | All claims began at once, and timed out half done. They now take turns. |
 | [storage-limiter](storage-limiter.md) | What keeps leases alive on a bucket that throttles? | Other requests follow the rate of its answers. That replaces the circuit breaker. |
 | [noisy-job](noisy-job.md) | How do jobs share a node? | One fair queue before threads, disk reads and the memory of lookups. The target is not met yet. |
-| [keeping-up](keeping-up.md) | Where do overload, floods, a hot task and external readers stand? | All still miss. Flushes now give way in an overload, and light tasks stay light for longer. It says what each limiter earns. |
+| [keeping-up](keeping-up.md) | Where do the full peak's tail, overload, floods, a hot task and external readers stand? | They miss, or only just meet their targets, mostly since threads wait for cores. A light task keeps its share while it catches up. It says what each limiter earns. |
 | [scheduler](scheduler.md) | How should a node order its work? | Light reads at once, and the others by task. Running reads share one pool. Due compactions rank with flushes. Most other limiters stay. |
 | [looking-at-state](looking-at-state.md) | How does `get` find a Kafka Streams key? | It asks every partition, and stops where it cannot know the serde. |
 | [audit-log](audit-log.md) | Where does the audit log go, and what bounds it? | To the node's log. Refusals have a budget for each caller, and acts have none. |

@@ -79,7 +79,7 @@ The miss was on a **standby whose primary was alive.** Three disks then had to h
 | A standby refuses a read that misses, if its primary answers a probe. | It would serve all clients. But a primary with a slow disk answers probes too, and without disks most standbys miss. |
 | **The client asks the primary too, once the standby has taken twice as long as the task's longest recent read, and 5 ms.** | Chosen. Only such reads look at their age at each tick. In a test the read takes under 50 ms, where it took the standby's 200. |
 
-Only the Rust client does so. In the same run, standbys switched 6,042 times to a manifest whose downloads had taken over 2 s. We did not note when. No read met one of those files.
+The Java client does so too, also for a standby that it prefers for its zone. What that sends across zones was not measured. In the same run, standbys switched 6,042 times to a manifest whose downloads had taken over 2 s. We did not note when. No read met one of those files.
 
 ## A claim's files
 

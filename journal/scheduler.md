@@ -25,7 +25,7 @@ Each figure is one run. "Before" is `3931d6fc`. No answer was wrong in any.
 | backlog | other reads | a pool with a slice of 20 ms | the job that has had least, and its task that has had least |
 
 - **A read's cost** is known before it runs: its lookups, and a sixteenth of the rows that its ranges may give.
-- **A task's share** is four times what each of its job's waiting tasks gets. So it needs no estimate of the node's capacity, and while no read waits it costs one atomic load.
+- **A task's share** is four times what each of its job's waiting tasks gets. It [keeps that in the backlog](keeping-up.md#on-a-quiet-host) while it is little behind. So it needs no estimate of the node's capacity, and while no read waits it costs one atomic load.
 - **The backlog has two slots for each thread,** and eight at least. A slot is a part of one pool of memory. A read that waits for one holds only its request. One that needs object storage gives its slot back.
 - **It has one thread for each 64 MiB of memory,** and no more than `--threads`. So a slot is large enough for a wave.
 - **A backlog leaves a quarter** of the disk's queue and of the lookups' memory to light reads, which also pass its waiters.

@@ -15,6 +15,7 @@ git -C ../tiering apply "$PWD/journal/alternatives/tiering.patch"
 | patch | base | what it does | why it lost |
 | --- | --- | --- | --- |
 | [refuse-versioned](refuse-versioned.patch) | `b1ec8588` | Stops a node on a bucket that keeps old versions, until a flag is given. | [It turns a cost into an outage](../other-storage.md#versions-of-leases). |
+| [switches-during-a-run](switches-during-a-run.patch) | `10278331` | Switches that a script changes while a benchmark runs, with the threads' slices and niceness, and scripts that compare the seconds of each setting. Only for measuring. | [No setting shortened the full peak's tail](../keeping-up.md#the-full-peak). |
 | [overload-switches](overload-switches.patch) | `399d28e0` | Switches for the slots, the yields, the limits of light reads, and each limiter. | [Fewer slots did best, and would leave a disk fewer reads at once](../keeping-up.md#light-reads). |
 | [scheduler-switches](scheduler-switches.patch) | `f374a427` | Queues large segments in the backlog, and lets light tasks catch up with larger reads, with switches for those and for the turns and yields. | [Neither reached its target](../scheduler.md#on-a-quiet-machine). |
 | [compaction-switches](compaction-switches.patch) | `d09341dc` | Switches for when a family compacts everything (`X_SHARE`, `X_FLUSHES`, `X_SYM`), for the pacer (`X_SPEED`, `X_STEADY`) and for the runs at rest (`X_RUNS`). Only for measuring. | [Fewer reads cost more CPU](../reads-targets.md#disk-reads-against-bytes-written). |
