@@ -32,12 +32,14 @@ pub(crate) struct Slot<'a> {
     pub stretch: u32,
 }
 
-impl CongestionWindow {
-    pub fn new() -> Self {
+impl Default for CongestionWindow {
+    fn default() -> Self {
         let state = State { size: MAX_WINDOW, excess: 0, round: 0, stretch: 1 };
         Self { free: Semaphore::new(MAX_WINDOW), state: state.into() }
     }
+}
 
+impl CongestionWindow {
     /// First come, first served.
     pub async fn enter(&self) -> Slot<'_> {
         self.free.acquire().await.expect("the semaphore is never closed").forget();

@@ -13,7 +13,7 @@ use tidemark_storage::Storage;
 use super::shared_link::SharedLink;
 use crate::{Rig, segment, small_config};
 
-async fn open(rig: &Rig, task: u32) -> Option<wire::Partition> {
+pub async fn open(rig: &Rig, task: u32) -> Option<wire::Partition> {
     let partition = Some(PartitionId::new("job", "store", task).unwrap().to_wire());
     let proof = Some(wire::open::Proof::LogEpoch(1));
     let open = wire::Open { partition: partition.clone(), proof, ..Default::default() };

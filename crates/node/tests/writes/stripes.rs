@@ -4,11 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tidemark_env::Env;
-use tidemark_protocol::{Reason, wire};
+use tidemark_node::Config;
+use tidemark_protocol::Reason;
+use tidemark_protocol::wire::{self, request};
 use tidemark_storage::{Bucket, Storage, Striped};
 
-use super::shared_link::SharedLink;
+use super::early_flushes::open;
+use super::shared_link::{SharedLink, random_row};
 use crate::{Rig, keys, segment};
 
 const CUT: Duration = Duration::from_secs(120);
@@ -65,4 +69,39 @@ async fn nothing_is_lost_while_one_bucket_is_cut_off_and_writes_go_on_afterwards
         let written = Vec::from_iter((0..answer.offset).map(|offset| format!("{offset:04}")));
         assert_eq!(keys(&answer), written);
     }
+}
+
+/// That bucket still takes heartbeats, which are empty. It has neither the node's bundles nor its lease.
+#[tokio::test(start_paused = true)]
+async fn a_bucket_that_is_slow_to_take_files_holds_up_only_the_partitions_that_met_it_first() {
+    const TASKS: u32 = 100;
+    const COMMITS: u64 = 20;
+    let env = &Env::seeded(1);
+    let links = [(); 16].map(|()| SharedLink::new(env, 1 << 30));
+    let stripes = links.iter().map(|link| link.clone() as Arc<dyn Bucket>).collect();
+    let storage = Storage::new(env.clone(), Arc::new(Striped::join(env, stripes).await.unwrap()));
+    let mut config = Config::new("node".into());
+    config.tree.piece_bytes = 0;
+    let rig = Rig::start_as(config, env.clone(), storage.clone(), None).await;
+    let partitions = join_all((0..TASKS).map(|task| open(&rig, task))).await;
+    let mut needed = vec![storage.stripe_of("cluster/placement")];
+    for folder in ["bundles", "twins", "cluster/leases"] {
+        needed.extend(
+            storage.list(folder).await.unwrap().iter().map(|it| storage.stripe_of(&it.path)),
+        );
+    }
+    links[(0..).find(|it| !needed.contains(it)).unwrap()].bytes_per_s.store(0, Relaxed);
+    let is_held_up = async |partition: Option<wire::Partition>| {
+        for offset in 0..COMMITS {
+            let append = random_row(env, 0, offset..offset + 1, 1000);
+            let append = wire::Append { partition: partition.clone(), flush: true, ..append };
+            assert_eq!(rig.append(append).await, None);
+            env.sleep(Duration::from_secs(5)).await;
+        }
+        let describe = wire::Describe { partition, from_memory: true, ..Default::default() };
+        rig.description(request::Body::Describe(describe)).await.unwrap().durable < COMMITS - 1
+    };
+    let held_up =
+        join_all(partitions.into_iter().map(is_held_up)).await.into_iter().filter(|&it| it).count();
+    assert!((1..TASKS as usize / 5).contains(&held_up), "{held_up}");
 }

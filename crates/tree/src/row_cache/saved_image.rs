@@ -165,7 +165,7 @@ async fn upload(
             break;
         };
         apply(&mut part, &changes, &is_live).await;
-        let id = SstId { generation: version.generation, nonce: io.resources.env.random() };
+        let id = io.new_id(version.generation);
         let indexes = std::mem::take(&mut files).iter().filter_map(bundle).collect();
         let (meta, bytes) = ImagePart::build(id, part.into_pages(), indexes);
         let part = Sst::open(io, meta);
