@@ -50,10 +50,17 @@ A founder makes two more round trips. One that has no placement lists the log, w
 ## The model
 
 The scenario "an old placement is put back" lets a planner plan from any earlier placement, and freeze for any time before it writes. It has 583,319 states, with two commits and three moves, and takes about 10 s of one core.
+Without the rule, and with foundings taken out by hand, it finds O12 in nine steps: one slot goes to two successors. Both tests of the model took 78 s on three busy cores, where they had taken 74.
 It does not model the entry that another planner stores, which is a placement that its members hear of late, nor a founder's steps one by one.
+
+## Mutants
+
+`log-first`, `sweep-by-the-last`, `known-loss` and `seal-after-a-lapse` were run in one build, with a switch for each. The test that each patch names caught it. `seal-first` was rewritten, and only checked to apply.
 
 ## What is left
 
 - An entry has one copy. If the one that followed the old copy is deleted too, the hole is open again. That takes two faults and a sleeper. To copy old objects over `placements/` is harmless.
 - If the log has only its first entry and `cluster/` is deleted, the next founder stores that entry, and waits its members out. That costs a lease.
 - Between the copy and a planner's next write, a node may describe a moved slot to an external reader as it was. Nothing is committed by that.
+- **The log does nothing for O1,** [a head that no lease has reported](damaged-bundles.md#a-head-that-no-lease-has-reported). That needs a third record for each *bundle*, written after both copies: a third PUT where there are two, and a new kind of object.
+- **Nor for a bundle that loses both copies.** Only the lost bundle says which slots it changed. A note of that in later bundles would spare quiet slots, but not after the loss of a head or a base, and a checkpoint changes all of a job's slots. It fails closed, and was left.
