@@ -266,7 +266,7 @@ either what was chosen or a target that was missed.
 | [two-thousand-tasks](two-thousand-tasks.md) | Do 48 nodes' disks now carry 2,000 tasks at 8 million updates a second? | They carry 7.8 million, with an eighth of the tasks behind. Bundles first had to stay in two stripes. |
 | [the-full-rate-on-a-terabyte](the-full-rate-on-a-terabyte.md) | Does the full rate hold on 1 TB through a death, a lost zone and a rolling restart? | Yes, with every row right. A lost zone put tasks up to 17 s behind. |
 | [where-the-time-goes](where-the-time-goes.md) | What did fewer disk reads do to the main number, and what limits it now? | Little: the cost comes with messages, and the workers are now the larger half. |
-| [pauses](pauses.md) | Why does a failover pause tasks, and why is a mass move slow? | Downloads counted twice, and a read waited for a GET on a standby with a full disk. Both are mended. Moves wait for two bundles, and then for CPU. |
+| [pauses](pauses.md) | Why does a failover pause tasks, and why are a mass move and a lost zone slow? | Downloads counted twice, and a read waited for a GET on a standby with a full disk. Both are mended. Moves wait for two to four bundles, and then for CPU, which fills take too. |
 | [peers](peers.md) | How fast can RocksDB and SlateDB be made to go? | No compression, and fewer hand-overs between threads. A row cache in the job gains 30% more. |
 | [shapes](shapes.md) | How is the next cliff found before a user finds it? | By random workloads that are data, checked against a model and run on RocksDB too. |
 | [kafka-matrix](kafka-matrix.md) | Does the Streams client hold on every version, guarantee and protocol, while brokers fail? | One command runs every cell. The results are there. |

@@ -5,16 +5,81 @@ Traces at a scale of 0.06 had suggested a cause for each: a claim that turns rea
 
 ## Where it stands
 
-This section is current. Those after [its two accounts](#the-waits-of-one-move) are older.
+This section, [what was tried last](#what-was-tried-last) and [a lost zone](#a-lost-zone) are current. The others are older.
 
 | target | last measured | what stands in the way |
 | --- | --- | --- |
-| `rebalance`: move p99 under 1 s | **2.9 and 2.5 s,** with no frozen worker, and before opens were pipelined | [Storage's latency, and then CPU.](#the-waits-of-one-move) An open takes a file's PUT and up to two bundles, each of two requests in a row. Then all tasks read their backlog at once, with empty caches. |
-| the same: on time again in 3 s | **6 to 7 s** until read p99 was under 100 ms. That build's was over 10 before the move too. | CPU. The opens leave a second's backlog, and the machine can do only 1.3 to 1.6 times the offered rate. |
-| `failover --scale 0.75`: no pause of 100 ms | **193 ms,** before the mend; 82 in the seconds without a GET | [The read that needed a GET](#the-read-that-needed-a-get) is mended. One whose primary is dead or frozen still waits for a GET if the standby's disk is full. |
+| `rebalance`: move p99 under 1 s | **2.3 s** | [Storage's latency, and then CPU.](#the-waits-of-one-move) The usual open takes 0.7 s and the slowest 1.1 to 1.3, since a partition's commits go one to a bundle. Then all tasks read their backlog at once, with empty caches. |
+| the same: 99% on time again in 3 s | half after 2.5 s, 90% after **3.7,** the last after **14** | CPU. Before the move the machine is only 2 to 4% idle. The last is the task with ten times the mean load. |
+| `failover --scale 0.75`: no pause of 100 ms | 75 ms, in [one run](where-the-time-goes.md#faults) | [The read that needed a GET](#the-read-that-needed-a-get) is mended. One whose primary is dead or frozen still waits for a GET if the standby's disk is full. |
 | A steady cluster moves nothing. | [No claim in 200 s of the full peak](where-the-time-goes.md#the-full-peak-1) | Nothing. [A cluster's first two minutes](zones-and-restarts.md#on-bundles) are not steady. |
 
-[The final build](where-the-time-goes.md#faults) ran once more on 32 cores. The longest pause of `failover` was 75 ms, though reads waited for 13 GETs. Move p99 was 4.3 s, while the host took up to 15% of the CPU.
+**Moves had not got worse.** One run had a move p99 of 4.3 s while its host took up to 15% of the CPU. So both builds ran `rebalance --cache-on-tmpfs --seconds 45 --seed 9421` on 32 cores whose host took 0.1%, once each. Both were profile-guided, without BOLT.
+
+| | move p99, s | on time again, s: half; 90%; last | payments a core-second |
+| --- | --- | --- | --- |
+| `399d28e0` | 2.52 | 2.48; 4.89; 29.9 | 19,471 |
+| `10278331`, which pipelines opens | 2.33 | 2.45; 3.66; 14.3 | 20,137 |
+
+## What was tried last
+
+We traced every open, commit, bundle and first read of `rebalance` on four cores, with all tasks moving every 8 to 11 s. Builds had no LTO, and other programs shared the cores.
+
+| scale; the host's share | moves | opened, s: the median of each move; the slowest | first read, median, s | move p99, s |
+| --- | --- | --- | --- | --- |
+| 0.065; 5% | 4 | 0.58 to 0.74; 1.38 | 0.12 to 0.23 | 1.45 |
+| 0.08; 1% | 4 | 0.63 to 0.73; 1.07 | 0.14 to 0.30 | 1.56 |
+| 0.09, which leaves no core idle; 12% | 4 | 0.65 to 1.02; 1.59 | 0.22 to 0.73 | 2.56 |
+
+**An open ends with a bundle, and those take about 0.35 s each.** The usual one waits for the bundle under way, and then for its own. If its partition has a flush that is uploading or staged, that takes a bundle of its own first, since a partition has one commit under way at a time.
+In 1 to 2% of the tasks a compaction's commit then gets in between, which makes four. So with cores to spare, 1 s is missed by the opens alone.
+
+In the 0.6 s after the opens, the first run's cores were 1% idle, and no function had 3% of them. Compactions took 11%, against 3% shortly before: the open's run makes one due in most trees.
+
+| guess | the measurement | verdict |
+| --- | --- | --- |
+| A new task has no read times, so its first reads count as overdue and are done twice. | Of 918 hedges in four moves, 2 were of reads that were overdue on a primary. Most followed 10 ms of silence. Nodes did 1.01 times the lookups that tasks asked for. | Wrong, at that load. |
+| An open that follows a flush is staged a moment too late for the next bundle. [A longer gathering](alternatives/longer-gathering.patch) would catch it. | In 16 moves, every other one with it: 7 of 149 such opens missed their bundle, and 7 of 130 without. The opens' p99 was 1.09 s against 1.31, but the moves' 2.7 against 2.1. | No gain shown. |
+| [Compactions can wait for the next flush.](alternatives/no-compaction-after-an-open.patch) | In the same 16 moves, the mean from the open to the first commit was 0.34 s with it and 0.41 without. The host took up to 36%, and the slowest move fell in the second group. | Within the noise. By the profile it can gain 8% of that phase. |
+
+We also extended the model of [the open](#the-waits-of-one-move), with 150 partitions on each of four nodes, a flush age of 5 s, and no compactions. Each is the mean of 60 runs.
+
+| | median; p99, s |
+| --- | --- |
+| as it is | 0.63; 0.95 |
+| A bundle waits for the opens that are uploading. | 0.64; 1.01 |
+| A partition stages its next commit before the last is confirmed. | 0.63; 0.87 |
+| both | 0.62; **0.71** |
+| A bundle's PUTs go beside the last one's look for the seal. | 0.56; 0.88 |
+
+Only both together gain much, and neither is built. The second would change what a flush, a compaction and the row cache may assume of the version that they build on.
+**Even 0.71 s would miss the target at full size,** where the first commits follow the opens by 0.9 s at the median. Only a task that reads during its open would make that up, and rule 1 gives it no state to read until then.
+
+## A lost zone
+
+On [96 nodes](the-full-rate-on-a-terabyte.md) a lost zone left tasks up to 17 s late, and the job needed 40 s to catch up. We had inferred that the fills of new standbys were the cause.
+So we ran `zone-loss --scale 0.08` on four cores, with that cluster's flush age of 60 s, four times the memory, and disks with room for new standbys. The first four were run in turn.
+
+| fills | downloaded, GB | the worst task was late by, s | reads were 1 s late until, s | the host's share |
+| --- | --- | --- | --- | --- |
+| as they are | 2.1; 1.8 | 9.8; 8.4 | 17; 13 | 16; 9% |
+| held to 1 MiB/s | 0.1 | 7.7; 7.8 | 9; 9 | 10; 6% |
+| [slowed to 16 MiB/s while a turn on the backlog's threads takes 2 ms](alternatives/fills-behind-the-backlog.patch) | 1.7; 1.5 | 8.7; 9.0 | 10; 11 | 3; 2% |
+
+**Most of the delay needs no fill.** A task whose worker and primary died together must open again, and that waits for the takeover:
+
+| | s from the kill |
+| --- | --- |
+| The leases are revoked. | 3.5 to 4.2 |
+| The seals, the placement, a bundle for the slots and one for the partitions: the open can begin. | 5.2 to 6.6 |
+| The open's bundle is confirmed. | 5.9 to 7.6 |
+| Up to a minute of log is replayed. | 6.4 to 9.5 |
+
+Those are seven tasks of the first run. **Fills then add 1 to 2 s to the worst task, and 4 to 8 s to the catching up.** They come at the same moment, and give way only to a slow disk, not to busy cores.
+Here they lasted 6 s, and on the terabyte about 40, which is how long that job was late. So the cause shows, though only in two runs each.
+
+**What stands in the way is a signal that the cores are short.** The probe that we tried mostly found a thread at once, and fills still ran at 330 MB/s in all.
+A signal that works must also leave alone a machine that is only busy: at the 64 MiB/s to which fills yield, the new standbys of `failover --scale 0.75` would take a minute, by arithmetic, and a second fault would find them cold. Until there is one, `--fill-rate` makes that choice.
 
 ## The waits of one move
 

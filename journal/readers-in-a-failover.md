@@ -1,6 +1,6 @@
 # External readers in a failover
 
-**Later** [keeping-up](keeping-up.md) has the current figures, and what has changed since.
+**Later** [keeping-up](keeping-up.md#external-readers) has the current figures, and what has changed since.
 
 **Decision.** While a primary is silent, its standby answers the external readers that name an offset which it has. It first reads the manifest in storage, to rule out a drop or a restore.
 

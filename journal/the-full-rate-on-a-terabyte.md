@@ -76,7 +76,7 @@ The lost zone's 192 tasks had a move p99 of 11 s. A task that stayed on its work
 ## What stands in the way
 
 - **After a lost zone, survivors refill standbys while they take over.** They fetched 8 GB a second, on two cores each, while every moved task started with an empty cache. A slow round trip then waited 46 ms in the node, where it had waited 0.1.
-  The backlog was gone when nine tenths of the fill was. That the fill is the cause is inferred: we did not repeat the loss with `--fill-rate`.
+  The backlog was gone when nine tenths of the fill was. That the fill is the cause is inferred: we did not repeat the loss with `--fill-rate`. [A small cluster](pauses.md#a-lost-zone) later showed it, and that 8 s of the delay need no fill.
 - **One slow stripe holds up every writer.** While loading, one stand-in's disk fell behind, with 300 threads waiting to rename a file. Files go to a stripe by their names, so soon every node had a flush waiting there, for up to 64 s, and tails filled.
   The other 55 stand-ins were mostly idle. It did not recover for good until the load slackened, although we restarted it once. At the peak, which writes a sixth as much, it did not recur.
 - **Heartbeats still grow with nodes times stripes while any member waits for storage.** PUTs were 550 a second at best, 860 in the steady run, and 3,000 to 6,000 for a minute or more after each fault. Listings, which each ask every stripe, cost more than those.

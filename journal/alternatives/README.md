@@ -14,6 +14,9 @@ git -C ../tiering apply "$PWD/journal/alternatives/tiering.patch"
 
 | patch | base | what it does | why it lost |
 | --- | --- | --- | --- |
+| [longer-gathering](longer-gathering.patch) | `7565d85f` | Has a bundle wait up to 30 ms for the commits that follow from the last one. Its tests were not run. | [As many opens missed their bundle](../pauses.md#what-was-tried-last). |
+| [no-compaction-after-an-open](no-compaction-after-an-open.patch) | `7565d85f` | Leaves the compactions that an open's run makes due to the next flush. Its tests were not run. | [Its gain was within the noise](../pauses.md#what-was-tried-last). |
+| [fills-behind-the-backlog](fills-behind-the-backlog.patch) | `7565d85f` | Slows fills while a turn on the backlog's threads takes 2 ms. Its tests were not run. | [It hardly slowed them](../pauses.md#a-lost-zone). |
 | [refuse-versioned](refuse-versioned.patch) | `b1ec8588` | Stops a node on a bucket that keeps old versions, until a flag is given. | [It turns a cost into an outage](../other-storage.md#versions-of-leases). |
 | [switches-during-a-run](switches-during-a-run.patch) | `10278331` | Switches that a script changes while a benchmark runs, with the threads' slices and niceness, and scripts that compare the seconds of each setting. Only for measuring. | [No setting shortened the full peak's tail](../keeping-up.md#the-full-peak). |
 | [overload-switches](overload-switches.patch) | `399d28e0` | Switches for the slots, the yields, the limits of light reads, and each limiter. | [Fewer slots did best, and would leave a disk fewer reads at once](../keeping-up.md#light-reads). |
