@@ -202,7 +202,7 @@ either what was chosen or a target that was missed.
 | [bundles](bundles.md) | How can requests and recoveries follow nodes, and not partitions? | A node commits immutable, numbered bundles, and then looks for its seal. 40,960 partitions then cost $461 a month in requests, and not $37,000. |
 | [the-log-of-placements](the-log-of-placements.md) | How can an old copy of `cluster/` undo no commit? | Each placement is first created, if absent, in a log outside that folder. So two histories collide. |
 | [damaged-bundles](damaged-bundles.md) | What happens when a bundle loses one copy, or both? | A scrub treats it as a wasteful one. With no copy left, an operator gives up only the partitions that it may have changed. |
-| [a-fleet](a-fleet.md) | Where do the targets for thousands of jobs stand, and what stopped their opens? | Waiting tasks asked for routes without bound. Requests and opens now meet their targets; recoveries, CPU and memory do not. |
+| [a-fleet](a-fleet.md) | Where do the targets for thousands of jobs stand, and what stopped their opens? | 250,000 partitions run and survive both kills. Requests and memory meet their targets; recoveries and CPU do not. |
 | [standing-watches](standing-watches.md) | What do many quiet partitions cost a node? | Watches stand for 30 s with one lookout for each node, and samples follow work. That is 19% less CPU, and flushes are most of the rest. |
 | [claim-turns](claim-turns.md) | Why did a node open only 308 of 10,240 partitions? | All claims began at once, and timed out half done. They now take turns. |
 | [storage-limiter](storage-limiter.md) | What keeps leases alive on a bucket that throttles? | Other requests follow the rate of its answers. That replaces the circuit breaker. |

@@ -3,6 +3,8 @@
 **The decision.** A watch stands for 30 s, and one *lookout* for each node notices a frozen primary. A sample looks only into the replicas that have worked, and 1,000 others in turn.
 Together that takes 19% off the nodes' CPU for a slowly written fleet, and 28% off its workers'. The target of 0.6 cores for 40,960 partitions is still far away: flushes are now over half.
 
+Since then [samples follow a list, and a placement reaches only the slots that it changes](a-fleet.md#what-grew-with-the-partitions).
+
 ## The problem
 
 Four nodes had 10,240 partitions, each written once in 10 s and never flushed. They took 0.5 cores. By thread, 71% of that was serving and 24% was scans of all replicas.

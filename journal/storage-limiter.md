@@ -50,4 +50,6 @@ fails while its neighbours' works, and most neighbours had yet to try that strip
 We first thought that a probe would have to name the failing stripe. But a probe already tells its sender's longest delay with storage. A node that hears of one over 250 ms now writes to all stripes, starting at once.
 A verdict takes over 4 s, so the neighbours have met the outage by then. No node loses its membership in that test.
 
-**What it costs.** Where storage often takes over 250 ms, heartbeats are as many as before. A node that alone loses a stripe which it does not use notices only when that has its turn, after up to half a second for each stripe.
+That brought the product back after each fault, so [a probe now does name the stripes](a-fleet.md#several-buckets).
+
+**What it costs.** A node that alone loses a stripe which it does not use notices only when that has its turn, after up to half a second for each stripe.

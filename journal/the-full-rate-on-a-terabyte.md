@@ -81,6 +81,7 @@ The lost zone's 192 tasks had a move p99 of 11 s. A task that stayed on its work
   The other 55 stand-ins were mostly idle. It did not recover for good until the load slackened, although we restarted it once. At the peak, which writes a sixth as much, it did not recur.
 - **Heartbeats still grow with nodes times stripes while any member waits for storage.** PUTs were 550 a second at best, 860 in the steady run, and 3,000 to 6,000 for a minute or more after each fault. Listings, which each ask every stripe, cost more than those.
   In all, requests came to $30,000 a month when steady, and $87,000 over the faults. `status` priced the job's own at $2,700. One bucket has no heartbeats, and one listing where this has 56.
+- Those two [have since been mended in part](a-fleet.md#several-buckets), but not run on many machines.
 - **8.9% of the bytes crossed zones,** against a target of 5. An eighth of the requests went to standbys, and hosts that stalled made nodes hand their tasks over. We did not tell those causes apart.
 
 ## What went wrong in the rig

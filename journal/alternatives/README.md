@@ -14,6 +14,7 @@ git -C ../tiering apply "$PWD/journal/alternatives/tiering.patch"
 
 | patch | base | what it does | why it lost |
 | --- | --- | --- | --- |
+| [java-lookout-first](java-lookout-first.patch) | `1016830d` | Has only the Java client's lookouts locate their tasks at a new placement. | [Its own test fails, and we did not find out why](../a-fleet.md#what-grew-with-the-partitions). |
 | [longer-gathering](longer-gathering.patch) | `7565d85f` | Has a bundle wait up to 30 ms for the commits that follow from the last one. Its tests were not run. | [As many opens missed their bundle](../pauses.md#what-was-tried-last). |
 | [no-compaction-after-an-open](no-compaction-after-an-open.patch) | `7565d85f` | Leaves the compactions that an open's run makes due to the next flush. Its tests were not run. | [Its gain was within the noise](../pauses.md#what-was-tried-last). |
 | [fills-behind-the-backlog](fills-behind-the-backlog.patch) | `7565d85f` | Slows fills while a turn on the backlog's threads takes 2 ms. Its tests were not run. | [It hardly slowed them](../pauses.md#a-lost-zone). |
