@@ -18,7 +18,7 @@ use super::stats::CompactionStats;
 use super::subcompaction::{compact_in_parts, parts_of};
 use crate::constants::{
     BACKGROUND_QUEUE_POLL, CORRUPT_RUN_QUARANTINE, DUE_RUNS, MAX_MERGING_FLUSH_BYTES,
-    READ_TRIGGER_INTERVAL, TARGET_RUNS,
+    READ_TRIGGER_INTERVAL, TARGET_RUNS, URGENT_UNFLUSHED_SHARE,
 };
 use crate::error::Error;
 use crate::format::{FlushId, MAX_RUNS, PartitionMeta, SstId, TreeSettings};
@@ -166,8 +166,12 @@ impl CompactionScheduler {
         let is_quick = |due: &&[Arc<Run>]| {
             let is_at_hand = match resources.disk {
                 Some(_) => due.iter().flat_map(|run| &run.files).all(|file| file.is_on_disk()),
-                // It would wait for its GETs with the memory of its segments.
-                None => !resources.gets.is_scarce() && !resources.gets.is_used_up(),
+                // It would wait for its GETs with the memory of its segments, and with buffers that other flushes need.
+                None => {
+                    !resources.gets.is_scarce()
+                        && !resources.gets.is_used_up()
+                        && resources.memory.unflushed_share() < URGENT_UNFLUSHED_SHARE
+                }
             };
             is_at_hand
                 && input_bytes(due) + bytes <= MAX_MERGING_FLUSH_BYTES

@@ -50,7 +50,7 @@ const DEAR_PROBATION_PART: u64 = 8;
 /// leaves some for the other kinds.
 const BUFFERS_FAIR_SHARE: FairShare = FairShare::new(2);
 /// Without a disk cache, the loads that end reads' misses may have this part of the ledger's reserve,
-/// out of the half that other buffers leave. So may flushes.
+/// out of the half that other buffers leave. So may flushes, and the updates of row caches, which reads wait for.
 const OWN_RESERVE_PART: u64 = 4;
 
 /// The part of the budget that young runs may take.
@@ -241,7 +241,11 @@ impl MemoryBudget {
         let (share_bytes, leave_bytes) = match class {
             // Or rows and the longer jobs of other classes would leave them one request at a time,
             // just when most trees wait for them.
-            Class::Read | Class::Flush if !self.has_disk && is_within_own_part => (u64::MAX, 0),
+            Class::Read | Class::Flush | Class::CacheUpdate
+                if !self.has_disk && is_within_own_part =>
+            {
+                (u64::MAX, 0)
+            }
             Class::Loan | Class::Read | Class::Flush | Class::CacheUpdate => {
                 (u64::MAX, reserve_bytes / 2)
             }

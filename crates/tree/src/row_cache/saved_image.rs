@@ -42,6 +42,8 @@ const WHOLE_IMAGE_PART: u64 = 8;
 const FLUSHED_IMAGE_RATIO: u64 = 16;
 /// But only this often within `Config::hot_set_age`, which is twice for each flush by age.
 const MAX_FLUSHED_IMAGES: u32 = 12;
+/// Sooner, it carries one of at most this many times. Each run that an image lacks costs a successor a second GET.
+const EARLY_IMAGE_RATIO: u64 = 2;
 /// Applying this many changes takes about 0.3 ms.
 const CHANGES_PER_YIELD: usize = 256;
 /// An image has a copy of an SST's index and filters up to this size. For larger ones the bytes
@@ -106,8 +108,8 @@ pub async fn save_image_with_flush(
         version.hot_set.as_ref().map(|it| (it.flush_id, it.size_bytes())).unwrap_or_default();
     let flushed_bytes: u64 = batches.iter().map(UnflushedBatch::size_bytes).sum();
     let later_bytes = version.bytes_after(flush_id) + flushed_bytes;
-    let is_due = has_rested
-        && size_bytes <= FLUSHED_IMAGE_RATIO * later_bytes
+    let ratio = if has_rested { FLUSHED_IMAGE_RATIO } else { EARLY_IMAGE_RATIO };
+    let is_due = size_bytes <= ratio * later_bytes
         && (2 * size_bytes >= old_bytes || later_bytes >= IMAGE_BEHIND_RATIO * old_bytes)
         && (1..=MAX_MERGING_FLUSH_BYTES).contains(&size_bytes.max(flushed_bytes))
         && batches.iter().all(|batch| in_memory(batch).is_some());
@@ -146,8 +148,8 @@ async fn upload(
     let (io, rows, config) = (&version.io, &version.rows, &version.io.resources.config);
     let part_bytes = max_part_bytes(config);
     let protected_bytes = rows.with_table(|table| table.sizes.protected_bytes());
-    // A part is in memory as pages, and then as its file.
-    let buffer_bytes = 2 * (protected_bytes.min(part_bytes) + index_filter_bytes(&files));
+    // A part is in memory as pages, and then as its file. It is both only while it is encoded, without a wait.
+    let buffer_bytes = protected_bytes.min(part_bytes) + index_filter_bytes(&files);
     let _grant =
         io.resources.buffers.hot_set_uploads.acquire(buffer_bytes + sort_bytes(batches)).await;
     let mut room_by_age = rows.with_table(|table| {
@@ -170,6 +172,7 @@ async fn upload(
         let (meta, bytes) = ImagePart::build(id, part.into_pages(), indexes);
         let part = Sst::open(io, meta);
         part.set_obsolete(true);
+        let _filled = io.resources.memory.filled(buffer_bytes.min(bytes.len() as u64));
         part.upload(bytes).await?;
         io.stats.count(Counter::SavedImageBytes, part.meta.size_bytes());
         parts.push(part);

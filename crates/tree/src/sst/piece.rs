@@ -55,7 +55,8 @@ impl Sst {
         let stage = |bundles: &Bundles| {
             // The piece is one copy, and its bundle another.
             let charge = resources.memory.try_charge_buffers(2 * bytes.len() as u64)?;
-            bundles.stage(&partition.task, bytes, charge)
+            let filled = resources.memory.filled(bytes.len() as u64);
+            bundles.stage(&partition.task, bytes, (filled, charge))
         };
         if let Some(piece) = small.and_then(stage) {
             self.set_piece(piece);
