@@ -87,6 +87,8 @@ pub(crate) const MAX_CONCURRENT_POSITION_READS: usize = 64;
 /// A clone or an export commits after this many bytes of one partition's rows, or this many rows.
 pub(crate) const ROW_BATCH_BYTES: usize = 8 << 20;
 pub(crate) const ROW_BATCH_ROWS: usize = 50_000;
+/// With Kafka's most metadata, 4 KiB each, so many offsets fit its largest batch of records, which is 1 MiB.
+pub(crate) const OFFSETS_PER_REQUEST: usize = 200;
 /// Kafka must keep an export's records for this long, or for a tenth of the topic's retention if that is less.
 pub(crate) const EXPORT_LASTS: Duration = Duration::from_secs(3600);
 

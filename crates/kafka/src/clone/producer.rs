@@ -7,12 +7,15 @@ use std::sync::Arc;
 
 use rdkafka::TopicPartitionList;
 use rdkafka::consumer::Consumer;
+use rdkafka::error::KafkaError;
 use rdkafka::producer::{DeliveryFuture, FutureProducer, Producer};
+use rdkafka::topic_partition_list::TopicPartitionListElem;
 use tidemark_client::LogError;
 
 use crate::KafkaLog;
 use crate::clone::topics::PlainRecord;
 use crate::connection::blocking_calls::{Disposable, invalid, log_error, until_delivered};
+use crate::constants::OFFSETS_PER_REQUEST;
 use crate::log::kafka_log::Topic;
 use crate::positions::producer::batch_bytes;
 
@@ -58,15 +61,18 @@ impl CloneProducer {
         group: &str,
         offsets: TopicPartitionList,
     ) -> Result<(), LogError> {
-        let (producer, group) = (self.producer().clone(), self.log.shared.group(group)?);
-        let send = self.log.call(move |shared| {
-            let group =
-                group.group_metadata().ok_or_else(|| invalid("the group has no metadata"))?;
-            let sent =
-                producer.send_offsets_to_transaction(&offsets, &group, shared.config.timeout);
-            sent.map_err(log_error)
-        });
-        send.await
+        for part in in_parts(&offsets).map_err(log_error)? {
+            let (producer, group) = (self.producer().clone(), self.log.shared.group(group)?);
+            let send = self.log.call(move |shared| {
+                let group =
+                    group.group_metadata().ok_or_else(|| invalid("the group has no metadata"))?;
+                let sent =
+                    producer.send_offsets_to_transaction(&part, &group, shared.config.timeout);
+                sent.map_err(log_error)
+            });
+            send.await?;
+        }
+        Ok(())
     }
 
     /// Waits until its queue is empty.
@@ -93,6 +99,20 @@ impl CloneProducer {
             .call(move |it| producer.commit_transaction(it.config.timeout).map_err(log_error))
             .await
     }
+}
+
+/// A broker writes the offsets of one request as one batch of records, whose size has a limit.
+fn in_parts(offsets: &TopicPartitionList) -> Result<Vec<TopicPartitionList>, KafkaError> {
+    let part = |entries: &[TopicPartitionListElem<'_>]| {
+        let mut part = TopicPartitionList::new();
+        for entry in entries {
+            let mut copy = part.add_partition(entry.topic(), entry.partition());
+            copy.set_metadata(entry.metadata());
+            copy.set_offset(entry.offset())?;
+        }
+        Ok(part)
+    };
+    offsets.elements().chunks(OFFSETS_PER_REQUEST).map(part).collect()
 }
 
 impl Drop for CloneProducer {

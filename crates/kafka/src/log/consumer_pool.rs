@@ -1,7 +1,7 @@
 //! A pool of consumers. One that has read a range of offsets is kept, with what it prefetched, for
 //! the next range.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -35,8 +35,8 @@ pub(crate) struct Position {
 struct PooledConsumer {
     consumer: Disposable<BaseConsumer>,
     fetch_wait: Duration,
-    /// The ids of the topics whose leaders it knows.
-    topics: BTreeSet<[u8; 16]>,
+    /// How many of each topic's partitions it knows the leaders of, by the topic's id. A topic may grow.
+    topics: BTreeMap<[u8; 16], i32>,
     /// Where it goes on, unless it has stopped fetching.
     next: Option<Position>,
 }
@@ -145,6 +145,7 @@ impl ConsumerPool {
         (fetch_wait, isolation): (Duration, Isolation),
     ) -> Result<PooledConsumer, LogError> {
         let position = positions[0];
+        let needed = positions.iter().fold(0, |count, it| count.max(it.partition + 1));
         let goes_on =
             |it: &PooledConsumer| it.next.as_ref().is_some_and(|next| positions == [next]);
         let pooled = if isolation == Isolation::Uncommitted {
@@ -161,8 +162,11 @@ impl ConsumerPool {
             Some(mut pooled) => {
                 // Otherwise it would look for the leaders only at its next scan, once a second. After
                 // a failure it still does.
-                if pooled.topics.insert(position.topic_id) {
-                    _ = pooled.consumer.fetch_metadata(Some(&position.topic), POLL_TIMEOUT);
+                if pooled.topics.get(&position.topic_id).is_none_or(|&known| known < needed) {
+                    let found = pooled.consumer.fetch_metadata(Some(&position.topic), POLL_TIMEOUT);
+                    let count =
+                        found.ok().and_then(|it| Some(it.topics().first()?.partitions().len()));
+                    pooled.topics.insert(position.topic_id, needed.max(count.unwrap_or(0) as i32));
                 }
                 pooled
             }
@@ -171,7 +175,7 @@ impl ConsumerPool {
                 PooledConsumer {
                     consumer,
                     fetch_wait,
-                    topics: [position.topic_id].into(),
+                    topics: [(position.topic_id, needed)].into(),
                     next: None,
                 }
             }

@@ -9,10 +9,12 @@ import dev.tidemark.streams.TidemarkStores;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -257,6 +259,26 @@ class SplitTest extends JobsInProcess {
     assertFalse(outputs.get("sturdy2").stream().anyMatch(it -> it.endsWith("=4")));
   }
 
+  /** Kafka takes no more than 1 MiB of offsets in one request. */
+  @Test
+  void theNewJobGetsMoreOffsetsThanFitOneRequest() throws Exception {
+    int partitions = 140;
+    cluster.create("many", partitions, Map.of());
+    Shape shape =
+        builder -> {
+          builder.stream("many").foreach((key, value) -> {});
+          return count(builder, "in.wide");
+        };
+    startCounting("wide", shape, Map.of()).close();
+    var offset = new OffsetAndMetadata(0, "x".repeat(4000));
+    var all = IntStream.range(0, partitions).mapToObj(it -> new TopicPartition("many", it));
+    commit("wide", all.collect(Collectors.toMap(it -> it, it -> offset)));
+    growTo("many", 2 * partitions);
+    splitStopped("wide");
+    var offsets = cluster.admin.listConsumerGroupOffsets("wide2").partitionsToOffsetAndMetadata();
+    assertEquals(2 * partitions, Collections.frequency(offsets.get().values(), offset));
+  }
+
   /** Each partition takes several transactions, and each command is killed after one more. */
   @Test
   void aCommandGoesOnInTheMiddleOfAPartition() throws Exception {
@@ -432,8 +454,12 @@ class SplitTest extends JobsInProcess {
 
   private static void grow(String... topics) throws Exception {
     for (String topic : topics) {
-      cluster.admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(4))).all().get();
-      Wait.until(topic + " to grow", () -> cluster.ends(topic).size() == 4);
+      growTo(topic, 4);
     }
+  }
+
+  private static void growTo(String topic, int count) throws Exception {
+    cluster.admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(count))).all().get();
+    Wait.until(topic + " to grow", () -> cluster.ends(topic).size() == count);
   }
 }
