@@ -100,7 +100,7 @@ either what was chosen or a target that was missed.
 | [young-runs](young-runs.md) | How do compactions on nodes without disks take fewer GETs, and why is their cold start slow? | Each flush merges into the last run, which is kept in memory. The start reads every task's whole history. |
 | [images](images.md) | Can a cache be the same bytes in memory and in the bucket? | Yes, and a takeover then takes one GET for each partition. |
 | [image-turns](image-turns.md) | Why did two survivors collapse, and what should leave memory first? | Rows left every tree. Whole images now take turns. At half of the full scale it still misses. |
-| [cold-targets](cold-targets.md) | Where does a node without a disk stand against its targets? | Three causes of its stall are mended. Two survivors still lack memory, and the strays use up the p99. |
+| [cold-targets](cold-targets.md) | Where does a node without a disk stand against its targets? | At half scale both scenarios end with every row right. Two survivors lack memory, and the strays use up the p99. |
 | [prefill](prefill.md) | How does a node without a disk come by its working set, and keep it? | It reads whole files once misses have cost as much, and buffers wait for its rows. |
 | [client-cache](client-cache.md) | What did a task cache at first, and how does that stay right? | Rows, absent keys and ranges, updated as records leave the tail. |
 | [assignor](assignor.md) | How does any job get its tasks onto workers that read from few nodes? | Whole workers are dedicated to each primary, by weight, and tasks stay while they fit. |

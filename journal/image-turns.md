@@ -2,7 +2,7 @@
 
 **The decision.** Where the working sets do not all fit, whole images take turns in memory. [The tree's page](../crates/tree/README.md#turns) has the rules.
 That ended the collapse at `--scale 0.06`. **At 0.5 `cold-cache` still misses its targets, and its final check does not end.** This build has not run at full scale.
-**Later** [that stall was traced](cold-targets.md), and that page has the current figures.
+**Later** [that stall was traced](cold-targets.md), and so was a collapse that turns themselves caused. That page has the current figures.
 
 ## The trace
 

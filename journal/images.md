@@ -117,7 +117,7 @@ That draw ran once on each, and its cause was not found. No takeover was timed w
 
 ## Nodes with disks
 
-They keep no rows, so they save no image, and a wipe still takes the whole download. [A patch](alternatives/images-beside-disks.patch) has them keep rows as other nodes do.
+[The current account](cold-targets.md#wiped-disks) has a later trial, with bundles and a newer patch. They keep no rows, so they save no image, and a wipe still takes the whole download. [A patch](alternatives/images-beside-disks.patch) has them keep rows as other nodes do.
 The run is `cold-cache-with-room` with disks and a link of 40 MB a second, in which all nodes are wiped.
 
 | | as it is, two runs | the patch |

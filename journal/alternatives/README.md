@@ -53,7 +53,7 @@ git -C ../tiering apply "$PWD/journal/alternatives/tiering.patch"
 | [light-jobs-apart](light-jobs-apart.patch) | `2921cf50` | Gives the lightest jobs a serving thread of their own while all threads are crowded. | [Its gain is not known, and a heavy job loses a thread](../noisy-job.md). |
 | [pause-after-refusal](pause-after-refusal.patch) | `5b45dae8` | Stalls a partition for 50 ms after it refuses a segment for memory. | [Its gain is not known, and it fails two tests](../noisy-job.md). |
 | [urgent-flushes](urgent-flushes.patch) | `3bec9320` | Starts a flush beside the running one when the owner's tail is nearly full. | [Its gain was not measured](../kafka-misses.md#the-two-misses-profiles). |
-| [images-beside-disks](images-beside-disks.patch) | `97b673bc` | Has nodes with disks keep rows and save images, as those without do. | [It doubles what they upload, and a wipe is no shorter](../images.md#nodes-with-disks). |
+| [images-beside-disks](images-beside-disks.patch) | `0289c6a2` | Has nodes with disks keep rows and save images, as those without do. | [A wiped job catches up in 14 s, but is not steady, and every node would upload much more](../cold-targets.md#wiped-disks). |
 | [gathered-prefetches](gathered-prefetches.patch) | `2844cf3d` | Has a task issue the prefetches of its filter and its overlay back to back, and tag a key with fewer copies. Its tests were not run. | [No gain showed](../what-a-payment-is-made-of.md#what-was-tried). |
 
 ## Programs
