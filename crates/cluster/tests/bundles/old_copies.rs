@@ -216,6 +216,25 @@ async fn running_nodes_reset_an_old_copy_by_themselves() {
     }
 }
 
+/// Expected to fail: see docs/known-issues.md. They have seen the reset, and no cluster has been founded on it yet.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no node serves")]
+async fn so_they_do_if_it_is_put_back_again_during_that_reset() {
+    let world = World::new();
+    let [first, second] = world.cluster(["first", "second"]).await;
+    let (copy, third) = (world.copy(), world.node("third"));
+    world.sleep(30).await;
+    let (changed, last) = (third.commit("last").await, third.member.status().placement_version);
+    let nodes = [&first, &second, &third];
+    world.put_back(&copy);
+    world.until(|| nodes.iter().all(|it| it.member.status().placement_version > last)).await;
+    world.sleep(1).await;
+    world.put_back(&copy);
+    world.sleep(120).await;
+    assert!(nodes.iter().any(|it| !it.partitions().is_empty()), "no node serves");
+    world.assert_nothing_is_undone(&nodes, &changed).await;
+}
+
 /// The later cluster has counted its versions from 0, so the old copy takes its members for ones that have left.
 #[tokio::test(start_paused = true)]
 async fn a_planner_that_wakes_on_an_old_copy_deletes_no_later_members_bundles() {
