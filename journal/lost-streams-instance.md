@@ -52,6 +52,8 @@ To fence sooner would gain nothing, since the session takes as long, and could c
 With `linger.ms=0`, on three cores, and with [tasks that open together](suppress.md#measured), three kills took **12.2, 13.2 and 14.1 s**. Each had a transaction open, which the new owner aborted. It had ended after 10.9 to 12.3 s.
 That is three samples. But the broker's 10 s are out of the sum: in `OverdueTransactionsTest` the broker never looks.
 
+Heartbeats now come [every 500 ms](suppress.md#from-the-signal). Kills were not timed again.
+
 ## The offsets of an open
 
 With replicated changelogs, each open fetched the offsets of the whole group, and used its own. Those calls alone, on 2,000 tasks with three stores each, sent 1,249 MB in 5.5 to 12.7 s, and 1.1 MB in 1 s when they named their partition.

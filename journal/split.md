@@ -113,14 +113,66 @@ Each column is one run of `--partitions 40 --cards 10000 --backlog 10000 --rate 
 
 A second run of the last column, at a load of 50 to 90, stopped for 33 s (12 and 21), and verified in 31 s. All its 79,212 values equalled RocksDB's.
 
+## The stop, once more
+
+| what was done partition by partition | the change |
+| --- | --- |
+| A round gave a consumer one parent, and then one child, and waited for its fetch. | One consumer reads up to 256 partitions of a topic. A long range stays alone, and keeps its prefetch. |
+| By reading, each child's replay asked Kafka four more things after its read: the topic's id, its two bounds and its settings. | They are asked once for all children of that read, and after it. The replay's checks are the same. |
+| The look for unread input asked four offsets of each partition, in every round. The switch asked two, and read each partition alone. | One request gives a topic's offsets. |
+| The snapshot paused the job, for 8 to 15 s at 40 tasks. No figure of the stop had counted that. | A split never needed one cut of all tasks, so it takes a snapshot with `--no-pause`. |
+| A copier waited for object storage with two parents at a time. A command that is repeated during the stop opens all children again. | It has 16. Only the replays take turns. |
+| Each task that started walked all stores of its thread, and so did each read that found no rule for its prefetch: 1.1 of 10.2 s in the thread's profile. | They look at the task's own. No run shows this gain by itself. |
+
+The trial itself fetched all offsets once for each partition that it waited for. That is mended in all these columns, so they do not compare with the table above.
+Each is one run of `--partitions 40 --cards 10000 --backlog 10000 --rate 30 --kills 0 --rollback no`, with a debug build of the command, release nodes, files in memory, and three cores for everything.
+The host took up to 31% of the CPU, and the last run shared its cores with other tests. The last column has 400 partitions, 100,000 cards, three brokers, 24 threads, a release build and 32 cores.
+
+| seconds | before: load 75 | the first three changes, with a profiler: load 45 | all: load 75 to 200 | all, ten times the partitions |
+| --- | --- | --- | --- | --- |
+| the snapshot | 14.6, with a pause | 14.6, with a pause | 12.8, with none | 25.2, with none |
+| until the split follows | 41.8 | 29.1 | 25.6 | 47.8 |
+| from the input's stop until it has seen the job drain | 11.6 | 3.3 | 3.7 | **3.3** |
+| until the job has closed | 13.4 | 4.7 | 5.9 | 12.3 |
+| until the inputs have grown | 14.3 | 5.5 | 7.3 | 13.9 |
+| until it is ready | 18.7 | 9.3 | 9.5 | **it failed** |
+| until the new instance has its tasks | 23.0 | 13.3 | 14.6 | |
+| until all have committed | 59.5 | 37.9 | 48.5 | |
+| values that equalled RocksDB's | not run | all 69,321 | not run | |
+
+**The large run failed at its switch,** after the inputs had grown, and its message was lost. By counting, its 5,600 offsets with their metadata were over the 1 MiB that a broker takes in one request.
+A test with 280 offsets of 4,000 bytes failed at that step, and passes now that they go 200 at a time. A clone had the same limit. **The large run was not repeated,** so that cause is inferred.
+Reading found a second candidate, also mended, with no test: a pooled consumer did not look for the leaders of a topic that had grown.
+
+On three cores that size could not be run: with 1,200 tasks a thread was fenced before the split had begun.
+
+## In the operator's sequences
+
+They had a Rust job, which cannot be split. A second kind now splits a real Streams job from 2 partitions to 4 and to 8.
+A kill at a random time would seldom fall between the switch and the release, so a proxy holds the command at one of its writes to Kafka. In nine seeds, 63 commands were killed and 30 held, 7 of them in that gap.
+
+- **They found one bug,** in two of those seeds. A command that was checking while another switched took the new job for a stranger's, and asked for another name. Nothing was wrong or lost.
+- A wrong guess in the test: that a stopped job's stores keep their rows. A node that is killed goes back to what is durable, so the test now kills it before it notes the source.
+- By reading, two commands that write the marks at once, and are both killed before the trim, leave a topic that must be deleted. The command says so, and the test would do it.
+
 ## What stands in the way
 
-**Of a minute at any size.** The stop still grows with the partitions. Each round of following reads every changelog partition that has moved, 16 at a time: 5 s for 480 parents. The switch takes two to three rounds.
-So by that rate one command passes the minute at about 2,000 busy partitions, before the new job has started. That was not run. The new job's part divides among its instances, and here one had all 240 tasks.
-Of its 26 s, 4 are its JVM and its group, and 6 its opens. The rest is its first records, which were not traced.
+**Of a minute at any size.** The command's wait for the drain no longer grew between 480 and 4,800 partitions, with ten times the cores. Its switch at that size is not measured. These are left:
+
+- **The new job's start** was 29 and 39 s of the 38 and 49, for 240 tasks on one thread. In the first run, 4 s were its JVM and its group, 6 s its opens, and 19 s its first 1,000 payments.
+  Those are CPU, in a cold JVM on shared cores: the thread's waits of over 10 ms were 1.9 s in all. A fifth of its samples searched for prefetch rules, which each task learns for itself.
+  It divides among instances. It cannot come before the stop, since Streams refuses changelogs that have more partitions than the input.
+- **The old job's close** took 9 s for 1,200 tasks, and was not traced.
+- **A buffer of `suppress()` has no index after a split,** so each task reads all of it before its first record. That grows with the rows. The index's rows need offsets of the changelog, which only an owner has to spare.
+- By reading, with replicated changelogs each store's first open makes a consumer for each replica, since the offsets still name the old stores. Every run here had one replica.
 
 **Of a fast copy.** A release build copied the 298 MiB of `--cards 100000 --backlog 170000` in 13.7 s, with the topics and the checks: 12.7 MiB/s from each of two nodes, as the debug build did.
 Four shares took 13.5 s. Each is one run, on five cores with the broker, the nodes and the idle job. Both took 17.5 core-seconds in the command, so **one core copies 17 MiB/s.**
 Its profile is flat: librdkafka's threads have 54%, the division with the calls of its producer and the async work 31%, and no function has over 8%, which is LZ4. That is the cost of each record, which is written and then read back.
 So nothing simple is left. 20 TB would take 310 core-hours: at best 36 minutes on 16 machines of 32 cores, but there are only 16 copiers, each with a few threads. At about 2 cores each that is 10 hours, if Kafka keeps up.
 To gain more, the command would have to write whole record batches itself, and give the nodes its rows without reading them back.
+
+**Nodes still do not copy the rows,** as the issue asked. They know no Kafka, and the changelogs must have every row, or a return to RocksDB starts empty. So each node would need a transactional producer, the job's login to Kafka, and the fences and steps that the command has.
+That would be a second copier, not a replacement: the command must still follow the changelogs. Nor would the rate then follow the nodes, since the brokers work at least as hard as the command.
+Until it followed, the split of 480 partitions with 22 MiB took 11.6 core-seconds in the command, 26.6 in the broker and 4.5 in the nodes. That of 4,800 took 236, 235 and 33. The brokers' include the running job's.
+Both are mostly the cost of each partition, and not of its rows. The command's grew twenty times for ten times the partitions, and that was not profiled. The rate for large partitions was not measured again, and the work for each row has not changed.

@@ -56,6 +56,23 @@ We answered once the open was durable, which took 0.4 to 0.5 s for each task. No
 | Start the other tasks from within the first one's question | Streams has taken them out of its lists by then. |
 | **Answer the first question with a timeout, and clear Streams' backoff** | A line in the log for each task. A task with a local store on disk cannot have it: at the second try Streams would take its files for a crash's. |
 
+## From the signal
+
+A job that names no heartbeat interval now gets 500 ms. These are three stops of one run with `--cards 20000 --backlog 30000`, on three cores at a load of 45, with Streams' log at INFO. The steps are from that log.
+
+| seconds after the signal | 1 | 2 | 3 | whose |
+| --- | --- | --- | --- | --- |
+| The instance has committed, closed its tasks and left | 0.47 | 0.53 | 0.27 | Streams', with our drain of each store |
+| The other has heard of it, and has its assignment | 0.97 | 0.72 | 0.45 | Kafka's. It was up to 2.5 s more |
+| All 24 stores are open | 2.09 | 1.97 | 1.50 | ours |
+| The tasks run | 2.91 | 2.44 | 1.76 | both: Streams restores each store's last transaction marker, and starts the tasks |
+| Every partition is committed again | **4.0** | **3.3** | **2.4** | both: the records that have waited, with cold caches |
+
+**What stands in the way of 2 s.** The wait for the heartbeat is nearly gone, but the total is no better: the time after the assignment was 2.0 to 3.0 s, where the earlier runs had 1.1 to 1.5. Whether the machine, the log or the product did that is not known, since the old interval was not run beside it.
+The opens take 1.05 to 1.25 s, and each must be durable in object storage of 20 to 200 ms before it is answered. With `--storage-latency 0ms`, a quarter of the cards and a load of 87, three opens took 0.44 to 0.48 s, so about 0.7 s is that wait.
+Even those moves took 2.3 to 2.6 s: the tasks were assigned after 0.7 to 1.2 s, and ran after 1.4 to 1.8 s. No step is most of it any more.
+An open could pass the last marker itself, and so spare Streams' restore its fetch. That would gain at most 0.3 to 0.8 s, and was not built.
+
 ## Checked
 
 `SuppressTest` compares all results in order, with their timestamps and headers, against a job on RocksDB that never stops. It has both bounds, late records, moves, a crash, an import, a rebuild, clones and the way back, on 3.9, 4.2 and 4.4.
