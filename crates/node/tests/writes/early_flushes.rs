@@ -90,7 +90,7 @@ async fn without_a_disk_they_come_no_faster_than_gets_can_merge_them_and_all_is_
     join_all(partitions.into_iter().map(send_tail)).await;
     let (took, flushes) = (env.now() - began, rig.metric("flushes").await);
     assert!(took < COMMIT_EVERY * COMMITS as u32 * 5 / 4, "{took:?}");
-    assert!(flushes < (took * GETS_PER_S * 2 / 3).as_secs(), "{flushes} in {took:?}");
+    assert!(flushes < took.as_secs() * u64::from(GETS_PER_S) * 2 / 3, "{flushes} in {took:?}");
 }
 
 /// The quiet ones alone would use up the flushes that the GETs allow.
