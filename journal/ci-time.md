@@ -76,3 +76,5 @@ The product does what its protocol says, so the test now waits until the standby
 
 Two runs in a row passed, in 1,039 and 932 s. Each built the workspace anew, beside other work. The simulations take 4,800 core-seconds, and the lanes of Flink 1.20 and of the Streams example end last.
 An earlier run found a race in `clone`: Kafka confirms a transaction before its offsets show, so the command took its own records in flight for a job's. It now waits for them.
+The first wait did nothing, and `RecordsInFlightTest` failed so again. It asked for all the group's offsets, as stable ones, and a broker then looks only at those that are committed already. A clone has none.
+The wait now names a partition, and so does that of a split that another has overtaken. `a_groups_first_offset_is_awaited_while_its_transaction_is_open` holds a transaction open to show it.

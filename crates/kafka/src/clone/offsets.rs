@@ -262,9 +262,9 @@ impl CloneOffsets {
             let partition = (input.topic.as_str(), input.partition.cast_signed());
             add_offset(&mut list, partition, input.offset, &input.metadata).map_err(log_error)?;
         }
-        if list.count() == 0 {
+        let Some(first) = self.wanted.keys().find(|it| !known.contains_key(it)) else {
             return Ok(());
-        }
+        };
         // Kafka takes no offset of a topic that does not exist.
         for (name, model) in self.internal.keys().zip(self.internal_models(log).await?) {
             log.all_bounds(&log.find_or_create(name, &model, &[]).await?).await?;
@@ -278,7 +278,7 @@ impl CloneOffsets {
         producer.send_offsets(clone.as_str(), list).await?;
         producer.commit().await?;
         // Without the offsets, the next check would take these records for a job's.
-        Ok(log.until_offsets_show(clone.as_str()).await?)
+        Ok(log.until_offset_shows(clone.as_str(), first.clone()).await?)
     }
 
     /// The job's repartition topics.

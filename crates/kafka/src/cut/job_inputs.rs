@@ -147,26 +147,27 @@ impl KafkaLog {
     }
 
     pub(crate) async fn group_offsets(&self, group: &str) -> Result<Offsets, LogError> {
-        self.read_group_offsets(group, false).await
-    }
-
-    /// Kafka confirms a transaction before its offsets show. This waits until none of the group's is pending.
-    pub(crate) async fn until_offsets_show(&self, group: &str) -> Result<(), LogError> {
-        self.read_group_offsets(group, true).await.map(drop)
-    }
-
-    async fn read_group_offsets(
-        &self,
-        group: &str,
-        must_be_stable: bool,
-    ) -> Result<Offsets, LogError> {
         let ask = || {
             let group = group.to_owned();
             self.call(move |it| {
-                group_offsets(it.admin.inner(), &group, must_be_stable, it.config.attempt_timeout())
+                group_offsets(it.admin.inner(), &group, false, it.config.attempt_timeout())
             })
         };
         retry_async(self.shared.config.timeout, ask).await.map(by_place)
+    }
+
+    /// Kafka confirms a transaction before its offsets show. This waits while the group's offset at one place is pending.
+    /// It must ask for that by name, since the list of all offsets does not wait for one that is the first there.
+    pub async fn until_offset_shows(
+        &self,
+        group: &str,
+        (topic, partition): (String, u32),
+    ) -> Result<(), LogError> {
+        let group = self.shared.group(group)?;
+        let ask = self.call(move |shared| {
+            committed(&group, &[topic], partition.cast_signed(), shared.config.timeout)
+        });
+        ask.await.map(drop)
     }
 
     /// The topics that a job is known to read: those of its `offsets`, and while it runs all others too.

@@ -60,7 +60,8 @@ impl SplitPlan {
             match self.copy_and_switch(progress, &mut show).await {
                 // Another command may have switched meanwhile, so that the new job exists.
                 Err(refusal @ Error::Invalid(_)) => {
-                    let shown = self.log.until_offsets_show(&self.steps_group()).await;
+                    let switch = (self.inputs[0].name.clone(), 0);
+                    let shown = self.log.until_offset_shows(&self.steps_group(), switch).await;
                     if shown.is_err() || self.has_switched().await != Ok(true) {
                         return Err(refusal);
                     }
