@@ -247,6 +247,7 @@ either what was chosen or a target that was missed.
 | [check-of-format-4](check-of-format-4.md) | Do they hold with families, images and write-back, and are the changed tests as strict? | It lists each verdict and each run, and what was not checked. |
 | [check-of-the-migration](check-of-the-migration.md) | Do they hold on bundles, through the migration and in a split? | No recorded run broke one. Reading found a split that repeated input and a node that kept its tasks, both mended, and two double losses that cost more than before. |
 | [the-last-check-of-bundles](the-last-check-of-bundles.md) | Do they hold after the last changes, and do the earlier bugs' scripts and the mutants still tell? | An old copy of `cluster/` under a sleeping node undid commits, which [a log of placements](the-log-of-placements.md) has since ended. No other run broke one, 105 scripts pass, and no mutant that was run survived. |
+| [check-under-saturation](check-under-saturation.md) | Do they hold on nodes that are short of CPU, and can an old copy of `cluster/` get past the log of placements? | No run lost a commit or answered wrongly. Old copies stalled all nodes in two ways, of which one is open. One mutant survived, and now has a test. |
 | [simulation](simulation.md) | Do they hold in histories too rare for that, and can the checks fail? | It found stray files and false alarms, and no wrong answer. It catches each of nine broken rules. |
 | [fuzzing](fuzzing.md) | What did bad bytes find? | Panics and large allocations behind good checksums, and no wrong row. |
 | [regressions](regressions.md) | What keeps a past bug from coming back, when seeds go stale? | A directed test for each, and a patch that shows that it can fail. |
