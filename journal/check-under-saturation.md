@@ -1,13 +1,13 @@
 # The check under saturation
 
-[The last check of bundles](the-last-check-of-bundles.md) ran only light loads, and left out 47 mutants and five scripts. This one closes those gaps, tries to break [the log of placements](the-log-of-placements.md), and judges the changes from 10278331 to c5815088.
+[The last check of bundles](the-last-check-of-bundles.md) ran only light loads, and left out 47 mutants and five scripts. This one closes those gaps, tries to break [the log of placements](the-log-of-placements.md), and judges the changes from 10278331 to 4e838b0c.
 Its tester wrote none of the product. [promises](promises.md) has the list of promises, and [an earlier check](check-of-format-4.md) the method.
 Everything ran on three cores of a busy machine, with the bucket and the disk caches in memory. So no time here is a figure of speed.
 
 **The result.** No run on the final code lost a commit or answered wrongly, and **no loss or wrong answer that this check found is open.** The known issues that lose data, such as O1, were not tried again.
 It found two ways in which an old copy of `cluster/` stops all nodes until an operator acts. One is mended, and the other is the known issue O13. It also found two mutants that nothing caught as their patches said, and both are now caught.
 
-The final runs used 2ba53ebf. Up to c5815088, only tests have changed since.
+The final runs used 2ba53ebf. Up to 4e838b0c, the product has since changed only in how `clone` and `split` wait for their offsets. That was read, and not run.
 
 ## Saturated nodes
 
@@ -112,6 +112,9 @@ They ran on 10278331. The first release was not built, so 30b3ca48 stood in for 
 
 We read the changes to the scheduler, hedges, opens and cold caches that the last check had left out, and the later ones to placement, claims, reads, images, storage and the split. Those to samples and to the probes of several buckets were only skimmed.
 That found one flaw, which 9e3dfc5b mends: a node that woke from a long pause could tell a sound peer of a delay without bound.
+**One suspicion was not tried.** 4e838b0c shows that a broker's list of all of a group's offsets does not wait for a pending one that is its partition's first. `cut/standstill` relies on that list too.
+A task with a store commits each offset before it takes a record, so it is safe. A task without one, in its very first transaction, might be seen with its records and without its offset. Its marker would have to lag through every look of a pause or a switch, of which there are several.
+
 `docs/guarantees.md` has changed in one row, which no longer names O12.
 
 | changed test | verdict | why |
