@@ -27,6 +27,9 @@ Each figure is one run. A kill's time includes a round of reads. The kills of 18
 | a real Flink job's checkpoints | | **$440** | not run again | |
 | Tallyfold's requests | $1,900 | $3,300 | **Not measured.** $2,080 by calculation, and $1,830 with a family | Its rate needs many machines. Each file over 256 KiB is a PUT. |
 
+**With all the changes and cores to spare,** 40,960 partitions ran once: on 16 cores, with four processes of load, and a profile-guided build of `302115c7`. They opened in 1.3 s, and cost $475 a month, **1.12** cores and **31.3** kB each.
+After one kill, half were durable in 7.0 s, 90% in 7.9 and the last in **8.4**. After all were killed, those were 12.8, 13.7 and **16.9** s. The nodes took 2.4 and 3.0 cores then, so what is left is waiting.
+
 **Flink.** The example's payments job ran once for two minutes at 49,000 payments a second, with 128 shards, one node, and a checkpoint every 10 s, which took 1.8 s. The node was of the build before these changes.
 All of the stand-in's requests count, Flink's own too: 24 PUTs, 9 listings and 9 GETs a second. Nexmark's q4, which gave the earlier figure, was not run again.
 

@@ -13,7 +13,7 @@ The time after a fault is the longest wait of any read in the next 4 s. No read 
 - **A** has none of the changes below.
 - **B** mends [the lost images](#lost-images).
 - **C** also has the first three changes to [the buffers](#flushes-waited-for-buffers), and a trace.
-- **D** has all, and is what landed. **It has run only at 0.06.**
+- **D** has all, and is what landed. At 0.5 it ran [in a pair of its own](#what-landed-at-half-scale).
 
 Each figure at 0.5 is one run on 32 cores. The host took 7% of the CPU in B's, and about 1% in the others. Those at 0.06 had five shared cores, of which the host took 1 to 16%.
 
@@ -45,6 +45,22 @@ Each figure at 0.5 is one run on 32 cores. The host took 7% of the CPU in B's, a
 At that scale the budgets are 288, and leases and bundles come on top. B also lacked its change to the order of evictions there. The last target, for nodes with disks, [is missed too](#wiped-disks).
 
 **The check** has 32 scans at a time, and left 91% of the cores idle at 0.5. At 0.06 it made 139 GETs a second of 216, whose permits took 0.18 s on average.
+
+## What landed, at half scale
+
+D (`2ba53ebf`) took turns with itself without `0289c6a2`, which has the changes to the buffers. Both were built from the same outdated profile, and had one machine, whose host took 0.1 to 1%.
+Each column is one run, without the check of every row. No read was wrong.
+
+| | with room, seed 5237: without | D | `cold-cache`, seed 8111: without | D |
+| --- | --- | --- | --- | --- |
+| the longest wait, s: at the start; after the kill; in all | 0.66; 0.63; 1.47 | 0.66; 0.57; 1.24 | 0.69; 0.99; **29.2** | 0.79; 0.96; **14.7** |
+| read p99 of the run, ms | 26 | 20 | 17,564 | 4,719 |
+| read p99 under 10 ms again, s, after each of the three faults | **11; 8; never** | **10; 7; never** | **8; never; never** | **10; never; never** |
+| the tails, GB, in the worst span | 4.4 | 2.3 | 9.1 | 6.2 |
+| the most GETs in a second: of the start; later | 2,322; 1,308 | 2,339; 1,665 | 2,365; 1,923 | 2,406; 1,769 |
+| the most runs in a tree | 10 | 12 | 12 | 12 |
+
+**So D ends C's p99 of 114 ms, and the changes stay.** The pair does not bear out [the trade](#flushes-waited-for-buffers) in the longest wait: without them it was 7.9 s in one run, and 29 in this one.
 
 ## Lost images
 

@@ -9,9 +9,9 @@ This section, [what was tried last](#what-was-tried-last) and [a lost zone](#a-l
 
 | target | last measured | what stands in the way |
 | --- | --- | --- |
-| `rebalance`: move p99 under 1 s | **2.3 s** | [Storage's latency, and then CPU.](#the-waits-of-one-move) The usual open takes 0.7 s and the slowest 1.1 to 1.3, since a partition's commits go one to a bundle. Then all tasks read their backlog at once, with empty caches. |
+| `rebalance`: move p99 under 1 s | **2.3 s;** 8.6 on [a busy host](where-the-time-goes.md#a-host-that-took-up-to-a-quarter) | [Storage's latency, and then CPU.](#the-waits-of-one-move) The usual open takes 0.7 s and the slowest 1.1 to 1.3, since a partition's commits go one to a bundle. Then all tasks read their backlog at once, with empty caches. |
 | the same: 99% on time again in 3 s | half after 2.5 s, 90% after **3.7,** the last after **14** | CPU. Before the move the machine is only 2 to 4% idle. The last is the task with ten times the mean load. |
-| `failover --scale 0.75`: no pause of 100 ms | 75 ms, in [one run](where-the-time-goes.md#faults) | [The read that needed a GET](#the-read-that-needed-a-get) is mended. One whose primary is dead or frozen still waits for a GET if the standby's disk is full. |
+| `failover --scale 0.75`: no pause of 100 ms | 75 ms, in [one run](where-the-time-goes.md#faults); **1.9 s** in [a later one](where-the-time-goes.md#a-host-that-took-up-to-a-quarter) on a busy host, which is not explained | [The read that needed a GET](#the-read-that-needed-a-get) is mended. One whose primary is dead or frozen still waits for a GET if the standby's disk is full. |
 | A steady cluster moves nothing. | [No claim in 200 s of the full peak](where-the-time-goes.md#the-full-peak-1) | Nothing. [A cluster's first two minutes](zones-and-restarts.md#on-bundles) are not steady. |
 
 **Moves had not got worse.** One run had a move p99 of 4.3 s while its host took up to 15% of the CPU. So both builds ran `rebalance --cache-on-tmpfs --seconds 45 --seed 9421` on 32 cores whose host took 0.1%, once each. Both were profile-guided, without BOLT.

@@ -7,10 +7,11 @@ This is the current account. The entries that it links to have the earlier measu
 | disk reads a payment: Zipf 0.99; Zipf 0.6; long histories | 0.8; 1.6; 2 | **0.86; 1.72; 2.45** | [Fewer reads cost more writes than they save.](#disk-reads-against-bytes-written) |
 | bytes written a payment, likewise | 2,300 | 1,974; **2,670**; 2,008 | The same trade. |
 | filters and indexes, bytes a row | 1.4 | 1.13; 1.15; 1.10 | |
-| payments a core-second over 30b3ca48's, on a disk; with Zipf 0.6 | 1.5; 2 | **1.07, 1.22, 0.94; 1.40,** 2.12, **1.43** | [Messages and wake-ups.](#the-main-number) |
-| the same over RocksDB's | 2 | **1.46, 1.59, 1.51** | The same. |
+| payments a core-second over 30b3ca48's, on a disk; with Zipf 0.6 | 1.5; 2 | **1.01, 1.07, 0.95; 1.40,** 2.12, **1.43** | [Messages and wake-ups.](#the-main-number) |
+| the same over RocksDB's | 2 | **1.26, 1.56, 1.26** | The same. |
 
-The last two rows are of [the final runs](where-the-time-goes.md#the-final-figures). Only our side has BOLT against 30b3ca48, which committed just 38% of its input in the run with 2.12.
+The last two rows are of [the latest runs](where-the-time-goes.md#both-sides-built-alike), which built both sides the same way. But those with Zipf 0.6 are of [the ones before](where-the-time-goes.md#the-final-figures), where only our side had BOLT. The release committed just 38% of its input in the run with 2.12.
+Those earlier runs had 1.07, 1.22 and 0.94 times the release, and 1.46, 1.59 and 1.51 times RocksDB. **So under Zipf 0.99 no gain over the release is shown.**
 
 The first three rows are one run each of `twentieth`, `twentieth-flat` and `twentieth-long`, for 600 s after 20, with the seed 9137, on `c08d8c8e`. Their caches were on a real disk, and the machine had a load average of 60 to 400.
 So read p99 was 0.2, 0.4 and 18 s. No answer was wrong. [An earlier set](row-counts.md#where-the-three-scenarios-stand) had 0.87, 1.59 and 2.50 reads, and 1,784, 2,170 and 1,721 bytes. A run holds only one or two compactions of everything, which explains that spread.

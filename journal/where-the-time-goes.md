@@ -186,3 +186,61 @@ One run each, with the seed 9421.
 The host took up to 15% of the CPU during `rebalance`. Before the move, the machine was 2 to 3% idle and read p99 over 50 ms. That is the worst such run that we have, and **it does not tell the host from the changes to opens or to overload.**
 
 `hot-task` on a disk, and `cold-cache --scale 0.5`, were cut off by our time limits before they had reported.
+
+## Both sides built alike
+
+These are the latest figures. The build is `302115c7` with an early form of `0289c6a2`. It and `30b3ca48` were profile-guided by the same three trainings, with thin LTO and no BOLT.
+They took turns on 16 cores, while overload and a fleet ran on the others. The host took up to 0.9%. No answer was wrong and no update lost in any run that ended.
+
+| `peak --scale 0.05` on a disk, seed | 31847 | 52009 | 77471 |
+| --- | --- | --- | --- |
+| payments a core-second: the release; now | 21,507; 21,730 | 19,800; 21,171 | 18,140; 17,187 |
+| the ratio | **1.01** | **1.07** | **0.95** |
+| the nodes' cores: the release; now | 0.80; 0.75 | 0.85; 0.75 | 0.93; 0.92 |
+| the workers' cores, likewise | 0.38; 0.41 | 0.43; 0.45 | 0.46; 0.55 |
+
+**The median is within the release's own range.** The workers take back what the nodes save. Against RocksDB, with no profile on either side and the seed 20483, it did 14,208, 17,507 and 15,628 against 11,252, 11,249 and 12,433.
+Zipf 0.6 was not run again.
+
+### The full peak of what landed
+
+This is one run of `2ba53ebf` for five minutes, built from the profile of `10278331`, on another machine. The seed was 38903.
+
+| | measured | the limit |
+| --- | --- | --- |
+| payments a core-second | 21,439 | 79,000 |
+| µs a payment: nodes; workers | 23.1; 23.6 | 6.8; 5.8 |
+| disk reads; bytes written, a payment | 0.80; 851 | 0.37; 238 |
+| read p50; p99; p99.9, ms | 2.9; 8.2; 15 | 2.3; 7.1 |
+| read p99 in the worst 5 s; that of a bare echo | **11.7**; 4.7 | |
+| seconds with a p99 over 10 ms, of 299 | 32 | |
+| the host's share of the CPU in its worst 5 s, % | 0.3 | |
+| the machine, %: computing; kernel; interrupts; idle | 59; 24; 6; 11 | |
+| late reads waited for, %: transit; their worker; the node | 68; 30; 2 | |
+| the slowest task's lag, s | 0.11 | |
+
+| phase, in seconds | half | 90% | last | the limit | the machine, %: computing; kernel; idle | why the last was last |
+| --- | --- | --- | --- | --- | --- | --- |
+| loading the state | 53 | 61 | 62 | 59 | 48; 43; 5 | It had 0.8 times the mean state, and waited for its worker or for flushes. |
+| checking every row | 12 | 22 | 26 | 14 | 42; 12; 44 | More work: 5 times the mean state. |
+
+**The job takes 3.7 times its least CPU, and the tail is a wait for cores.** The better half of the seconds were 12% idle, with a p99 of 6.9 ms, and the worst tenth 8%, with 12.1.
+In those the nodes took 12.5 cores in place of 11.2. Flushes wrote 160 MB a second in place of 124, and compactions 327 in place of 282. On average 11 serving threads waited for a core, in place of 7.
+
+### A host that took up to a quarter
+
+After the runs on a disk, the first machine's host became busy. These ran there, with the first build.
+
+| | the host's share, % | |
+| --- | --- | --- |
+| `peak`, seed 38903 | 15 on average | Reads were 26 s late. It stopped after 191 s for lack of memory, with 102 GiB on tmpfs. |
+| `peak`, seed 64271 | 7 on average | It stopped likewise as its check began, with 96 GiB. |
+| `peak`, seed 90847 | 9 on average | Reads were 1.4 s late. It stopped likewise after 162 s, with 96 GiB. |
+| `failover --scale 0.75 --seconds 100`, seed 15661 | 13; 26 in the worst 5 s | The kill cost 0.51 s, while the host took a quarter. **The freeze cost 1.94 s,** with 110 reads that waited for a GET, in seconds in which the host took nothing and a third of the machine was idle. |
+| `rebalance --seconds 45`, seed 15661 | 15; 22 in the worst 5 s | Reads were 17 s late before the move, and 27 at the end. Move p99 was 8.6 s. All 93 stale segments were refused. |
+
+**The peaks most likely failed for the host.** The quiet run above has the first one's seed, and its tmpfs stayed at 81 to 85 GiB. We did not find which files took the other 11 to 17 GiB.
+`peak --scale 0.5 --seconds 40 --seed 7101`, with plain release builds on the shared machine, showed no regression either. While the host took 0.5%, `10278331` had a worst 5 s of 5.25 ms and 19,551 payments a core-second, and what landed had 5.15 and 19,679, once each.
+Three more of those were spoiled: what landed was 22 s late while the host took 43%, `10278331` was 38 s late at 87%, and one run of what landed was slow and was cut off in its check.
+
+**The freeze is not explained, and was not run again.** A standby's disk may have lacked files after the host's load, but that is a guess. It may also be a regression.
