@@ -243,4 +243,6 @@ After the runs on a disk, the first machine's host became busy. These ran there,
 `peak --scale 0.5 --seconds 40 --seed 7101`, with plain release builds on the shared machine, showed no regression either. While the host took 0.5%, `10278331` had a worst 5 s of 5.25 ms and 19,551 payments a core-second, and what landed had 5.15 and 19,679, once each.
 Three more of those were spoiled: what landed was 22 s late while the host took 43%, `10278331` was 38 s late at 87%, and one run of what landed was slow and was cut off in its check.
 
-**The freeze is not explained, and was not run again.** A standby's disk may have lacked files after the host's load, but that is a guess. It may also be a regression.
+**The freeze is not explained.** A standby's disk may have lacked files after the host's load, but that is a guess.
+Three more runs of what landed, as a plain release build without LTO on a quiet host, did not repeat it. Seeds 15662 and 15663 paused for 135 and 161 ms, with a worst 5 s of 24 and 35 ms, and every row was right.
+The same seed 15661 was cut off by our timeout in its check, so it has no report. Its worst progress line had a p99 of 39 ms. The earlier 75 ms was one run of a profile-guided build, so a smaller regression is not ruled out.
