@@ -78,3 +78,7 @@ Two runs in a row passed, in 1,039 and 932 s. Each built the workspace anew, bes
 An earlier run found a race in `clone`: Kafka confirms a transaction before its offsets show, so the command took its own records in flight for a job's. It now waits for them.
 The first wait did nothing, and `RecordsInFlightTest` failed so again. It asked for all the group's offsets, as stable ones, and a broker then looks only at those that are committed already. A clone has none.
 The wait now names a partition, and so does that of a split that another has overtaken. `a_groups_first_offset_is_awaited_while_its_transaction_is_open` holds a transaction open to show it.
+
+**One failure is not traced.** `DirectMemoryTest.aClientKeepsToWhatOthersLeaveUntilTheyGiveItBack` failed once in four runs of its lane, after 5.7 s, with `the epoch is now 1, not 0` from the first open of a new job.
+So the open was sent twice, and its first copy fenced the second. The tests take that to be impossible on their shared node. That node had just taken 80 MB of writes, and its log was not kept.
+It may have lost its lease or been slow to answer. The test is unchanged. The next step is to keep that log when a test fails.
